@@ -30,7 +30,7 @@ Any writer can set the field, and history is never rewritten. One commit that so
 - The message must equal the land's message. Otherwise a writer could show Git users another message than everybody else.
 - Only a change id of the form `git:ID` can keep a parent that the trunk lacks. Otherwise any writer could cut off the history of every new clone.
 
-A content that triggers SHA-1's collision detection is left out of the Git trees. The alternative, stopping the derivation, would let one land end the service. No test covers this case, because we have no colliding Git blob.
+A content that triggers SHA-1's collision detection is [withheld from Git](511-blobs-that-git-never-gets.md). The alternative, stopping the derivation, would let one land end the service.
 
 ## Why not gitoxide's parsers
 

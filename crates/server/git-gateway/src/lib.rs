@@ -39,6 +39,7 @@ mod stand_in;
 mod status;
 mod store;
 mod trunk;
+mod withheld;
 
 use std::fs;
 use std::sync::Arc;
@@ -60,7 +61,7 @@ use crate::heads::Lag;
 use crate::layers::{LAYER_COMMITS_MAX, LayerCommits};
 use crate::limits::{
     CALLER_CLIENTS_MAX, LAND_READERS_PER_CALLER, LISTED_HEADS_MAX, OVERDUE_FOLDERS_MAX,
-    REPOSITORIES_OPEN_MAX, UPSTREAM_RETRY_FOR,
+    REPOSITORIES_OPEN_MAX, UPSTREAM_RETRY_FOR, WITHHELD_VERDICTS_MAX,
 };
 use crate::repository::{OverdueFolder, Repository};
 use crate::store::{Store, is_disk_full};
@@ -93,6 +94,7 @@ pub struct GitGateway {
     /// The commits that were last listed as heads, each with its lag at that time.
     listed_heads: Cache<GitId, Option<Lag>>,
     layer_commits: LayerCommits,
+    withheld_verdicts: Arc<withheld::Verdicts>,
 }
 
 /// On whose behalf the gateway works. Both this node and the nodes behind it charge that caller.
@@ -167,6 +169,7 @@ impl GitGateway {
             overdue_folders,
             listed_heads: Cache::new(LISTED_HEADS_MAX),
             layer_commits: Cache::new(LAYER_COMMITS_MAX),
+            withheld_verdicts: Arc::new(Cache::new(WITHHELD_VERDICTS_MAX)),
             overdue_places: Arc::new(Semaphore::new(OVERDUE_FOLDERS_MAX)),
         });
         if config.warm || gateway.store.has_trunk_store() {

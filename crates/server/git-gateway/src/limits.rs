@@ -106,3 +106,5 @@ pub(crate) const MEMORY_STEP_BYTES: usize = 256 << 10;
 pub(crate) const REF_LISTS_BYTES: u64 = 256 << 20;
 /// The memory of one branch or tag in such a list, and also in the answer to one request.
 pub(crate) const LISTED_REF_BYTES: usize = 256;
+/// Of how many commits and trees the gateway remembers whether they have a purged file.
+pub(crate) const WITHHELD_VERDICTS_MAX: usize = 262_144;

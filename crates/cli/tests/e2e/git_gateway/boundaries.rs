@@ -75,6 +75,36 @@ fn after_a_purge_a_new_clone_works_and_the_advice_brings_an_old_one_up_to_date()
 }
 
 #[test]
+fn a_ref_that_has_a_purged_file_is_listed_only_by_its_name() {
+    let cluster = small_cluster();
+    cluster.land("Start", &[("app/a", "1\n")]);
+    cluster.land("Leak", &[("app/deep/key", "secret\n")]);
+    let refs = "trunkline tag create early --at 1; trunkline tag create leaked -m Notes
+        trunkline branch create closed; trunkline branch close closed
+        trunkline checkout work; cd work; echo 2 > app/a; trunkline draft save -m Draft";
+    cluster.shell(refs).ok();
+    cluster.land("Clean", &[("app/deep/key", "none\n")]);
+    // This branch has the content under another name, and in a land of its own.
+    let copy = "git clone -q $GIT/trunk.git:/app.git; cd app; git push -q origin HEAD:refs/heads/copy
+        git push -q origin HEAD:refs/heads/open; echo secret > moved; git add moved; git commit -qm Copy
+        git push -q origin HEAD:copy; trunkline branch close copy";
+    cluster.shell(copy).ok();
+    cluster.run("purge app/deep/key --at 2 --reason Leak").ok();
+
+    for (url, flags) in [("trunk.git", ""), ("trunk.git:/app.git", ""), ("trunk.git", "--mirror")] {
+        let clone = format!(
+            "rm -rf new; git clone -q {flags} $GIT/{url} new; cd new; git fsck --strict; git fetch -q --tags
+            git for-each-ref --format='%(refname:lstrip=-1)' | grep -vx HEAD | sort -u"
+        );
+        assert_eq!(cluster.shell(&clone).ok(), "early\nmain\nopen\n");
+    }
+    let by_name = "git clone -q --filter=blob:none $GIT/trunk.git:/app.git partial; cd partial
+        git fetch -q origin tag leaked closed refs/drafts/d1:draft; git show leaked:a origin/closed:a draft:a";
+    assert_eq!(cluster.shell(by_name).ok(), "1\n1\n2\n");
+    expect_refusal(cluster.shell("git -C partial show leaked:deep/key"), "purged");
+}
+
+#[test]
 fn a_fetch_that_wants_the_head_twice_is_not_taken_for_a_clone() {
     let cluster = small_cluster();
     purge_first_land(&cluster);

@@ -1,5 +1,5 @@
 //! Gets Git to accept a *boundary* that it did not ask for: an imported merge, or the commit that
-//! removed a purged file, at which its history must end.
+//! removed a [withheld blob](crate::withheld), at which its history must end.
 //!
 //! | The client | Version 0 of the protocol | Version 2 |
 //! |---|---|---|
@@ -11,12 +11,12 @@
 //! version 2 once there may be boundaries that its clones lack. A wrong choice fails the fetch, and
 //! is corrected for the next attempt. The replicas keep the count behind that choice, for all gateways.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use futures::try_join;
+use trunkline_git_format::GitId;
 use trunkline_git_format::request::{Fetch, Filter};
-use trunkline_model::Tombstones;
 use trunkline_protocol::{Caller, Error, GitIndexRequest, Result};
 
 use super::FetchRound;
@@ -25,7 +25,7 @@ use crate::heads::{GitClient, answer_about_record};
 use crate::line::{Line, height};
 use crate::releases::ReleaseRefs;
 use crate::repository::{Repository, RepositoryName};
-use crate::{GitGateway, Payer};
+use crate::{GitGateway, Payer, withheld};
 
 impl GitGateway {
     /// Whether a client that knows protocol version 2 must be answered in version 0.
@@ -109,14 +109,14 @@ async fn known_boundaries(payer: &Payer, token_name: &str) -> Result<Option<u64>
     Ok(payer.client.git_index(request).await?.known_boundaries)
 }
 
-/// How many imported merges and purges may end a history.
+/// How many imported merges and withheld blobs may end a history.
 pub(super) async fn count(
     payer: &Payer,
     repository: &Arc<Repository>,
     refs: &ReleaseRefs,
 ) -> Result<u64> {
     let merges = count_merges(payer, repository, refs).await?;
-    Ok((merges + payer.client.tombstones().await?.len()) as u64)
+    Ok((merges + withheld::blobs(payer, &repository.store).await?.len()) as u64)
 }
 
 /// At how many imported merges the histories of the refs end.
@@ -138,11 +138,11 @@ pub(super) fn is_from_shallow_git(request: &Fetch) -> bool {
     request.is_from_git && !request.shallows.is_empty()
 }
 
-/// Those of the commits that remove or replace a purged file of a parent which is among them too. This blocks.
-pub(super) fn commits_after_purged_files(
+/// Those of the commits that remove or replace a withheld blob of a parent which is among them too. This blocks.
+pub(super) fn commits_after_withheld_blobs(
     repository: &Repository,
     commits: &Positions,
-    tombstones: &Tombstones,
+    withheld: &HashSet<GitId>,
 ) -> Result<BTreeSet<u64>> {
     let mut found = BTreeSet::new();
     for position in commits.ranges().iter().cloned().flatten() {
@@ -151,13 +151,9 @@ pub(super) fn commits_after_purged_files(
         if !commits.contains(parent) {
             continue;
         }
-        for id in
-            repository.store.objects_added(Some(commit.tree), repository.commit(parent)?.tree)?
-        {
-            found.extend(
-                tombstones.covers_file(repository.store.find_blob(id)?).then_some(position),
-            );
-        }
+        let removed =
+            repository.store.objects_added(Some(commit.tree), repository.commit(parent)?.tree)?;
+        found.extend(removed.iter().any(|id| withheld.contains(id)).then_some(position));
     }
     Ok(found)
 }

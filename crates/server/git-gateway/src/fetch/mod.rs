@@ -10,8 +10,7 @@ mod history;
 mod objects;
 mod send;
 
-use std::collections::BTreeSet;
-use std::ops::Bound;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -19,7 +18,6 @@ use futures::{StreamExt, future, stream, try_join};
 use trunkline_git_format::GitId;
 use trunkline_git_format::packet::{Band, DELIMITER, FLUSH, put_band, put_bare, put_line};
 use trunkline_git_format::request::{Deepen, Fetch, ListRefs, Version0};
-use trunkline_model::FileEntry;
 use trunkline_protocol::{Caller, Error, ErrorCode, Result, Stream};
 
 use self::history::{CommitSelection, Positions};
@@ -27,10 +25,10 @@ use self::objects::{PackList, Wants, trees_needed};
 use crate::heads::{GitClient, Lag, LagNotice, OfferedHead};
 use crate::limits::LISTED_REF_BYTES;
 use crate::line::{branch_bits, is_of_layer, is_on_main};
-use crate::releases::ReleaseRefs;
+use crate::releases::{ReleaseRef, ReleaseRefs};
 use crate::repository::{MAIN_BRANCH, Repository, RepositoryName};
 use crate::store::CommitRecord;
-use crate::{FetchLimits, GitGateway, Payer, purged};
+use crate::{FetchLimits, GitGateway, Payer, purged, withheld};
 
 pub(crate) const AGENT: &str = concat!("agent=trunkline/", env!("CARGO_PKG_VERSION"));
 
@@ -43,8 +41,9 @@ const BOUNDARY_NOTE: &str = "The history ends at an imported merge, so this clon
     If Git rejects that, fetch with --update-shallow. For a history without merges,\n\
     use the URL that ends in /trunk.git:/.git, where commits have other ids.\n";
 
-const PURGE_NOTE: &str = "Older commits have a file that was purged, so this clone becomes shallow.\n\
-    For the whole history, clone with --filter=blob:none.\n";
+const WITHHELD_NOTE: &str = "Older commits have a file that was purged or that Git cannot hold, so this clone\n\
+    becomes shallow. For the whole history, clone with --filter=blob:none.\n\
+    A tag or a closed branch with that file must also be fetched by its name.\n";
 
 const SUBMODULE_NOTE: &str = "This folder holds a submodule, but no .gitmodules file of its own, so Git \
     lacks the submodule's URL.\nCopy its entry from the .gitmodules above into one in this folder, \
@@ -106,8 +105,13 @@ impl GitGateway {
         let notices = lag.into_iter().flat_map(|lag| lag.notices(client));
         let names = ["HEAD".into(), MAIN_BRANCH.into()].into_iter().chain(notices);
         let mut refs = Vec::from_iter(names.filter_map(|name| Some((tip.as_ref()?.id, name))));
-        refs.extend(self.layer_refs(payer, &repository, &[]).await?);
-        for (name, named) in &releases.by_name {
+        let layers = self.layer_refs(payer, &repository, &[]).await?;
+        let commits = Vec::from_iter(
+            layers.iter().map(|(id, _)| *id).chain(releases.by_name.values().map(|it| it.commit)),
+        );
+        let unlisted = self.commits_with_withheld_blobs(payer, &repository, commits).await?;
+        refs.extend(layers.into_iter().filter(|(id, _)| !unlisted.contains(id)));
+        for (name, named) in releases.by_name.iter().filter(|it| !unlisted.contains(&it.1.commit)) {
             refs.push((named.id, name.to_string()));
             refs.extend(named.peeled().map(|commit| (commit, format!("{name}^{{}}"))));
         }
@@ -154,16 +158,31 @@ impl GitGateway {
                 put_line(&mut out, format!("{id} {branch}"));
             }
         }
-        for (id, name) in self.layer_refs(payer, &repository, &request.prefixes).await? {
-            put_line(&mut out, format!("{id} {name}"));
-        }
-        payer
-            .compute(move || {
-                put_release_refs(&mut out, &releases, request);
-                out.extend(FLUSH);
-                Ok(out)
-            })
-            .await
+        let layers = self.layer_refs(payer, &repository, &request.prefixes).await?;
+        let named = HashSet::<String>::from_iter(request.prefixes.iter().cloned());
+        let select = move || {
+            let layers =
+                layers.into_iter().map(|(id, name)| (name.into(), ReleaseRef { id, commit: id }));
+            Ok(Vec::from_iter(layers.chain(releases.with_prefixes(request.prefixes))))
+        };
+        let refs = payer.compute(select).await?;
+        let unnamed = refs.iter().filter(|(name, _)| !named.contains(&**name));
+        let commits = Vec::from_iter(unnamed.map(|(_, it)| it.commit));
+        let unlisted = self.commits_with_withheld_blobs(payer, &repository, commits).await?;
+        let write = move || {
+            for (name, it) in refs {
+                if unlisted.contains(&it.commit) && !named.contains(&*name) {
+                    continue;
+                }
+                match it.peeled().filter(|_| request.shows_peeled) {
+                    Some(commit) => put_line(&mut out, format!("{} {name} peeled:{commit}", it.id)),
+                    None => put_line(&mut out, format!("{} {name}", it.id)),
+                }
+            }
+            out.extend(FLUSH);
+            Ok(out)
+        };
+        payer.compute(write).await
     }
 
     /// Answers one round of a fetch. `token_name` is recorded with the commit that it fetches.
@@ -225,24 +244,6 @@ impl GitGateway {
     }
 }
 
-/// Lists the branches and tags that a client of protocol version 2 asks for.
-fn put_release_refs(out: &mut Vec<u8>, refs: &ReleaseRefs, request: ListRefs) {
-    let mut prefixes =
-        if request.prefixes.is_empty() { vec![String::new()] } else { request.prefixes };
-    prefixes.sort_unstable();
-    prefixes.dedup_by(|longer, kept| longer.starts_with(&**kept));
-    for prefix in &prefixes {
-        let following =
-            refs.by_name.range::<str, _>((Bound::Included(&**prefix), Bound::Unbounded));
-        for (name, named) in following.take_while(|(name, _)| name.starts_with(prefix)) {
-            match named.peeled().filter(|_| request.shows_peeled) {
-                Some(commit) => put_line(out, format!("{} {name} peeled:{commit}", named.id)),
-                None => put_line(out, format!("{} {name}", named.id)),
-            }
-        }
-    }
-}
-
 /// One request of a fetch.
 #[derive(Clone)]
 struct FetchRound {
@@ -250,7 +251,7 @@ struct FetchRound {
     refs: Arc<ReleaseRefs>,
     request: Arc<Fetch>,
     limits: FetchLimits,
-    /// The commits whose parents have a purged file.
+    /// The commits whose parents have a withheld blob.
     forced_ends: BTreeSet<u64>,
 }
 
@@ -317,25 +318,28 @@ impl GitGateway {
         let is_empty = request.haves.is_empty() && request.shallows.is_empty();
         let may_end_early =
             is_clone || is_empty && (request.deepen.is_some() || request.version_0.is_some());
+        let Some(pack) = &answer.pack else { return Ok(answer) };
+        let mut verdict = pack.check_git_can_hold();
         if !may_end_early || sent.ranges().is_empty() || !fetch.forced_ends.is_empty() {
-            return Ok(answer);
+            return verdict.map(|()| answer);
         }
         let tombstones = payer.client.tombstones().await?;
-        let is_purged = |file: &FileEntry| tombstones.covers_file(Some(*file));
-        if !answer.pack.as_ref().is_some_and(|pack| pack.blobs.iter().any(is_purged)) {
-            return Ok(answer);
+        if pack.blobs.iter().any(|file| tombstones.covers_file(Some(*file))) {
+            verdict = Err(purged::refusal());
         }
+        let Err(refusal) = verdict else { return Ok(answer) };
         if request.version_0.is_some() {
             if repository.name == RepositoryName::Trunk {
                 self.note_known_boundaries(payer, token_name, |_| 0).await?;
             }
-            return Err(purged::refusal());
+            return Err(refusal);
         }
-        let own = repository.clone();
-        let find = move || boundaries::commits_after_purged_files(&own, &sent, &tombstones);
+        let (own, withheld) =
+            (repository.clone(), withheld::blobs(payer, &repository.store).await?);
+        let find = move || boundaries::commits_after_withheld_blobs(&own, &sent, &withheld);
         let forced_ends = payer.compute(find).await?;
         if forced_ends.is_empty() {
-            return Err(purged::refusal());
+            return Err(refusal);
         }
         let shorter = FetchRound { forced_ends, ..FetchRound::clone(&fetch) };
         Box::pin(self.answer(payer, shorter, token_name, is_current)).await
@@ -431,7 +435,7 @@ fn list_pack(
     }
     let has_side_band = request.version_0.is_none_or(|client| client.has_side_band);
     if has_side_band && !forced_ends.is_empty() {
-        put_band(&mut opening, Band::Message, PURGE_NOTE.as_bytes());
+        put_band(&mut opening, Band::Message, WITHHELD_NOTE.as_bytes());
     } else if has_side_band && has_unasked_boundary {
         put_band(&mut opening, Band::Message, BOUNDARY_NOTE.as_bytes());
     }

@@ -16,11 +16,11 @@ use trunkline_model::{FileEntry, Mode};
 use trunkline_protocol::{Error, Result};
 
 use super::history::{CommitSelection, Positions, Run, too_large};
+use crate::FetchLimits;
 use crate::limits::{LISTED_OBJECT_BYTES, MEMORY_STEP_BYTES};
 use crate::releases::{ReleaseRef, ReleaseRefs};
 use crate::repository::Repository;
 use crate::store::Store;
-use crate::{FetchLimits, stand_in};
 
 /// The objects that a client names.
 #[derive(Default)]
@@ -69,19 +69,20 @@ pub(super) struct PackList {
     /// Each with its size.
     pub(super) trees: Vec<(GitId, u64)>,
     pub(super) blobs: Vec<FileEntry>,
-    /// The files for which a [stand-in](crate::stand_in) is sent.
-    pub(super) crafted: Vec<FileEntry>,
+    /// A [stand-in](crate::stand_in) that the client needs, so that this pack cannot be sent.
+    crafted: Option<GitId>,
     /// Whether one of the trees brings a submodule that the client lacks.
     pub(super) has_new_submodule: bool,
 }
 
 impl PackList {
     pub(super) fn len(&self) -> usize {
-        self.commits.len()
-            + self.tags.len()
-            + self.trees.len()
-            + self.blobs.len()
-            + self.crafted.len()
+        self.commits.len() + self.tags.len() + self.trees.len() + self.blobs.len()
+    }
+
+    /// Refuses a pack that needs a file which was crafted for a SHA-1 collision.
+    pub(super) fn check_git_can_hold(&self) -> Result<()> {
+        self.crafted.map_or(Ok(()), |id| Err(crafted_blob(id)))
     }
 
     /// Adds the annotated tags that the client names and, if it asks for that, those of the listed commits.
@@ -133,12 +134,6 @@ impl PackList {
                 walk.count(commit.bytes.len() as u64)?;
                 walk.add_tree(neighbour.replace(commit.tree), commit.tree, 1)?;
             }
-        }
-        if !walk.list.crafted.is_empty() {
-            let commits =
-                wants.commits.iter().map(|position| Ok(repository.commit(*position)?.tree));
-            let trees = commits.chain(wants.trees.iter().copied().map(Ok));
-            walk.refuse_crafted_files_in(trees.collect::<Result<_>>()?)?;
         }
         walk.list.commits.sort_unstable_by(|left, right| right.cmp(left));
         Ok(walk.list)
@@ -241,26 +236,6 @@ impl Walk<'_> {
         blobs.into_iter().try_for_each(|id| self.add_blob(id))
     }
 
-    /// Fails if the client would check out a stand-in. Only the history behind these trees may have one.
-    fn refuse_crafted_files_in(&self, mut trees: Vec<GitId>) -> Result<()> {
-        let stand_ins = BTreeSet::from_iter(self.list.crafted.iter().copied().map(stand_in::id));
-        let mut visited = BTreeSet::new();
-        while let Some(id) = trees.pop() {
-            self.budget.check_cancelled()?;
-            // The client already has an old commit whose tree was not built for this pack.
-            if !self.store.has_tree(id)? {
-                continue;
-            }
-            for entry in self.store.tree(Some(id))?.entries() {
-                if stand_ins.contains(&entry.id) {
-                    return Err(crafted_blob(entry.id));
-                }
-                trees.extend((entry.is_folder() && visited.insert(entry.id)).then_some(entry.id));
-            }
-        }
-        Ok(())
-    }
-
     fn mark_as_had(&mut self, id: GitId, level: u64) {
         if level <= self.filter.depth_limit {
             self.seen.entry(id).or_insert(level);
@@ -273,7 +248,7 @@ impl Walk<'_> {
         let Some(file) = self.store.find_blob(id)? else {
             let crafted = self.store.required(self.store.find_crafted_blob(id)?)?;
             let is_sent = crafted.size < self.filter.blob_bytes_limit;
-            self.list.crafted.extend(is_sent.then_some(crafted));
+            self.list.crafted = self.list.crafted.or(is_sent.then_some(id));
             return self.count(0);
         };
         let is_sent = file.size < self.filter.blob_bytes_limit;
@@ -305,7 +280,7 @@ fn crafted_blob(id: GitId) -> Error {
     Error::invalid(format!(
         "this fetch needs the file {id}, which was crafted for a SHA-1 collision, and Git refuses \
          such a file; fetch with --filter=blob:none, find the file with `git log --raw \
-         --find-object={id}`, and delete it from the trunk"
+         --find-object={id}`, and delete it from the trunk, after which new clones work"
     ))
 }
 
@@ -314,40 +289,47 @@ mod tests {
     use trunkline_git_format::Collision;
 
     use super::*;
+    use crate::fetch::boundaries::commits_after_withheld_blobs;
     use crate::repository::tests::repository_of;
 
     /// No collision is known that has Git's header, so the test records the hasher's verdict itself.
     #[test]
-    fn a_file_that_was_crafted_for_a_collision_stops_fetches_only_until_it_is_replaced() {
+    fn a_file_that_was_crafted_for_a_collision_is_never_sent_and_a_history_ends_after_it() {
         let folder = tempfile::tempdir().unwrap();
         let collision = Err(Collision { safe_id: GitId([7; 20]) });
         let files =
             [("a", Ok(GitId([1; 20]))), ("b.pdf", collision), ("b.pdf", Ok(GitId([2; 20])))];
         let repository = repository_of(folder.path(), &files);
-        let fetch = |id, filter| {
+        let fetch = |id, filter, ends: &BTreeSet<u64>| {
             let wants = Wants::find(&repository, &ReleaseRefs::default(), &[id])?;
             let commits = CommitSelection::new(
                 &repository,
                 &wants.commits,
                 &[],
                 BTreeSet::new(),
-                &BTreeSet::new(),
+                ends,
                 None,
                 9,
             )?;
             let (budget, limits) = (Budget::unlimited(), FetchLimits::default());
             let list = PackList::new(&repository, &budget, limits, &wants, &commits, filter)?;
-            Ok(Vec::from_iter(list.crafted.into_iter().map(stand_in::id)))
+            list.check_git_can_hold().map(|()| list.commits)
         };
         let [first, second, third] = [1, 2, 3].map(|position| repository.commit(position).unwrap());
         let tree = repository.store.tree(Some(second.tree)).unwrap();
         let stand_in = tree.entries().find(|entry| entry.name == b"b.pdf").unwrap().id;
 
-        let all = Filter::default();
-        assert_eq!(fetch(first.id, all), Ok(vec![]));
-        assert_eq!(fetch(second.id, all), Err(crafted_blob(stand_in)));
-        assert_eq!(fetch(stand_in, all), Err(crafted_blob(stand_in)));
-        assert_eq!(fetch(second.id, Filter { blob_bytes_limit: 0, ..all }), Ok(vec![]));
-        assert_eq!(fetch(third.id, all), Ok(vec![stand_in]));
+        let (all, no_ends) = (Filter::default(), &BTreeSet::new());
+        assert_eq!(fetch(first.id, all, no_ends), Ok(vec![1]));
+        for id in [second.id, third.id, stand_in] {
+            assert_eq!(fetch(id, all, no_ends), Err(crafted_blob(stand_in)));
+        }
+        let filtered = fetch(third.id, Filter { blob_bytes_limit: 0, ..all }, no_ends);
+        assert_eq!(filtered, Ok(vec![3, 2, 1]));
+
+        let (history, withheld) =
+            (Positions::new(vec![1..2, 2..4]), repository.store.crafted_blobs());
+        let ends = commits_after_withheld_blobs(&repository, &history, &withheld.unwrap());
+        assert_eq!(fetch(third.id, all, &ends.unwrap()), Ok(vec![3]));
     }
 }

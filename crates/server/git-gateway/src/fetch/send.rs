@@ -13,9 +13,9 @@ use trunkline_model::FileEntry;
 use trunkline_protocol::{Error, Result, Stream};
 
 use super::objects::PackList;
+use crate::Payer;
 use crate::limits::CONTENT_BATCH_BYTES;
 use crate::repository::Repository;
-use crate::{Payer, stand_in};
 
 /// The compressor's state and buffers.
 const WRITER_BYTES: usize = 512 << 10;
@@ -75,10 +75,7 @@ impl PackSender {
         let _writer_memory = self.payer.budget.reserve(WRITER_BYTES).await?;
         counter!("trunkline_git_objects_sent_total").increment(list.len() as u64);
         let mut writer = PackWriter::new(list.len() as u32);
-        let PackList { commits, tags, trees, blobs, crafted, .. } = list;
-        for file in crafted {
-            writer.add(GitKind::Blob, stand_in::text(file).as_bytes());
-        }
+        let PackList { commits, tags, trees, blobs, .. } = list;
 
         let tags = tags
             .into_iter()

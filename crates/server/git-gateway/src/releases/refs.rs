@@ -1,6 +1,7 @@
 //! The refs of one repository's branches and tags.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::ops::Bound;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -137,6 +138,19 @@ impl GitGateway {
 impl ReleaseRefs {
     pub(super) fn memory_bytes(&self) -> usize {
         (1 + self.by_name.len() + self.pending_tags.len()) * LISTED_REF_BYTES + self.tag_bytes
+    }
+
+    /// The refs whose names start with one of the prefixes, in order. No prefix means all refs.
+    pub(crate) fn with_prefixes(&self, prefixes: Vec<String>) -> Vec<(Arc<str>, ReleaseRef)> {
+        let mut prefixes = if prefixes.is_empty() { vec![String::new()] } else { prefixes };
+        prefixes.sort_unstable();
+        prefixes.dedup_by(|longer, kept| longer.starts_with(&**kept));
+        let refs = prefixes.iter().flat_map(|prefix| {
+            let following =
+                self.by_name.range::<str, _>((Bound::Included(&**prefix), Bound::Unbounded));
+            following.take_while(move |(name, _)| name.starts_with(prefix))
+        });
+        refs.map(|(name, named)| (name.clone(), *named)).collect()
     }
 
     /// The newest number of each branch whose ref names this commit. A branch without lands gives its trunk number.

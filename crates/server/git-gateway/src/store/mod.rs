@@ -6,6 +6,7 @@
 mod lifecycle;
 mod trunk;
 
+use std::collections::HashSet;
 use std::collections::{BTreeSet, HashMap};
 use std::ops::Bound;
 use std::sync::Arc;
@@ -470,6 +471,12 @@ impl Store {
     /// The content behind the stand-in for a file that was crafted for a SHA-1 collision.
     pub(crate) fn find_crafted_blob(&self, id: GitId) -> Result<Option<FileEntry>> {
         self.get(&Row::CraftedBlob.key(&id.0, b""))
+    }
+
+    /// The ids of all stand-ins.
+    pub(crate) fn crafted_blobs(&self) -> Result<HashSet<GitId>> {
+        let prefix = Row::CraftedBlob.key(b"", b"");
+        self.values(prefix.clone(), prefix)?.map(|file| file.map(crate::stand_in::id)).collect()
     }
 
     /// What [`Batch::put_content`] recorded for this file, if anything.

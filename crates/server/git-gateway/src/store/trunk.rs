@@ -21,7 +21,7 @@ impl Store {
     }
 
     /// The values from the key `first` up to the last key that starts with `last`.
-    fn values<T: for<'a> Decode<'a, ()>>(
+    pub(super) fn values<T: for<'a> Decode<'a, ()>>(
         &self,
         first: Vec<u8>,
         mut last: Vec<u8>,
