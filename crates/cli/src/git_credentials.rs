@@ -1,8 +1,14 @@
 //! Hands a token to Git through a credential helper, so that no URL needs to hold it.
+//!
+//! The helper is set for a URL whose path names the token, so a clone never pushes with another clone's
+//! token. A user name in the URL cannot do that: with libcurl 8.23, Git forgets it before it asks a helper.
 
 use std::path::Path;
 use std::time::Duration;
 use std::{env, fs, thread};
+
+use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
+use trunkline_protocol::HistoryName;
 
 use crate::error::{CommandError, Result};
 use crate::git::run_git;
@@ -14,8 +20,33 @@ use crate::ui::Ui;
 const SETTINGS_ATTEMPTS_MAX: usize = 20;
 const SETTINGS_RETRY_PAUSE: Duration = Duration::from_millis(50);
 
-/// Makes Git send `token` to `origin`, which has the form `https://USER@HOST`.
-pub fn save(ui: &Ui, origin: &str, token: &str) -> Result {
+/// A token's name at a gateway.
+pub struct GitAccount<'a> {
+    pub gateway: &'a str,
+    pub history: HistoryName,
+    pub name: &'a str,
+}
+
+impl GitAccount<'_> {
+    /// What comes before `/trunk.git`. A gateway ignores the part after the history's name.
+    pub fn url(&self) -> String {
+        // Git decodes a path before it compares it, and a name may have a slash.
+        let name = self.encoded_name().replace('%', "_");
+        format!("{}{}{}-{name}", self.gateway, HistoryName::PATH_PREFIX, self.history)
+    }
+
+    /// The URL under which the token is saved.
+    fn url_with_user(&self) -> String {
+        self.gateway.replacen("://", &format!("://{}.{}@", self.history, self.encoded_name()), 1)
+    }
+
+    fn encoded_name(&self) -> String {
+        percent_encode(self.name.as_bytes(), NON_ALPHANUMERIC).to_string()
+    }
+}
+
+/// Makes Git send `token` for this account.
+pub fn save(ui: &Ui, account: &GitAccount<'_>, token: &str) -> Result {
     let file = std::path::absolute(git_credentials_file())?;
     let folder = file.parent().expect("the file is in a folder");
     fs::create_dir_all(folder).map_err(|cause| {
@@ -25,17 +56,17 @@ pub fn save(ui: &Ui, origin: &str, token: &str) -> Result {
     // Git gives this file the mode 600.
     run_git(
         &["credential-store", "--file", &file, "store"],
-        &format!("url={origin}\npassword={token}\n"),
+        &format!("url={}\npassword={token}\n", account.url_with_user()),
     )?;
 
-    set_helper(ui, origin, format!("store --file {}", quoted(&file)))
+    set_helper(ui, account, format!("store --file {}", quoted(&file)))
 }
 
 /// Makes Git ask this program for the current token of a sign-in.
-pub fn use_login(ui: &Ui, origin: &str, login_file: &Path, name: &str) -> Result {
+pub fn use_login(ui: &Ui, account: &GitAccount<'_>, login_file: &Path) -> Result {
     let program = quoted(&env::current_exe()?.to_string_lossy());
-    let (file, name) = (quoted(&login_file.to_string_lossy()), quoted(name));
-    set_helper(ui, origin, format!("!{program} git-credential -- {file} {name}"))
+    let (file, name) = (quoted(&login_file.to_string_lossy()), quoted(account.name));
+    set_helper(ui, account, format!("!{program} git-credential -- {file} {name}"))
 }
 
 /// Git runs a helper through the shell.
@@ -43,25 +74,36 @@ fn quoted(word: &str) -> String {
     format!("'{}'", word.replace('\'', r"'\''"))
 }
 
-fn set_helper(ui: &Ui, origin: &str, helper: String) -> Result {
+fn set_helper(ui: &Ui, account: &GitAccount<'_>, helper: String) -> Result {
     // Scripts set this to /dev/null, which Git would replace with a file if it has the right to.
     let settings = env::var_os("GIT_CONFIG_GLOBAL").and_then(|path| fs::metadata(path).ok());
     if settings.is_some_and(|settings| !settings.is_file()) {
         return Err(CommandError::failed("GIT_CONFIG_GLOBAL names no file that can hold settings"));
     }
-    let key = format!("credential.{origin}.helper");
-    // The token is saved for all of the gateway's repositories, whatever the user has set for other hosts.
-    let by_path = format!("credential.{origin}.useHttpPath");
+    let (url, old_url) = (account.url(), account.url_with_user());
+    let key = format!("credential.{url}.helper");
+    let user = format!("{}.{}", account.history, account.name);
+    let config = |arguments: &[&str]| run_git(&[&["config", "--global"], arguments].concat(), "");
+    let write = || {
+        // Clones that were made with an earlier release have the user in their URL.
+        if config(&["--get-all", &format!("credential.{old_url}.helper")]).is_ok() {
+            for path in [String::new(), format!("{}{}", HistoryName::PATH_PREFIX, account.history)]
+            {
+                let old = format!("{old_url}{path}/trunk.git");
+                config(&["--add", &format!("url.{url}/trunk.git.insteadOf"), &old])?;
+            }
+        }
+        // The token is saved for all of the gateway's repositories, whatever the user has set for other hosts.
+        config(&["--replace-all", &format!("credential.{url}.useHttpPath"), "false"])?;
+        config(&["--replace-all", &format!("credential.{url}.username"), &user])?;
+        config(&["--add", &key, ""])?;
+        config(&["--add", &key, &helper])
+    };
     let mut attempts = 1;
     // The empty value turns off the user's other helpers for this URL, which may hold an older token.
     let values = format!("\n{helper}\n");
-    while !run_git(&["config", "--global", "--get-all", &key], "")
-        .is_ok_and(|set| set.ends_with(&values))
-    {
-        let written = run_git(&["config", "--global", "--replace-all", &by_path, "false"], "")
-            .and_then(|_| run_git(&["config", "--global", "--add", &key, ""], ""))
-            .and_then(|_| run_git(&["config", "--global", "--add", &key, &helper], ""));
-        match written {
+    while !config(&["--get-all", &key]).is_ok_and(|set| set.ends_with(&values)) {
+        match write() {
             Ok(_) => {
                 ui.note("Added a credential helper for this gateway to Git's global settings.");
                 break;

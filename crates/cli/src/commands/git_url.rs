@@ -6,7 +6,7 @@ use trunkline_protocol::HistoryName;
 use crate::context::Context;
 use crate::error::{CommandError, Result};
 use crate::flags::repo_path;
-use crate::git_credentials;
+use crate::git_credentials::{self, GitAccount};
 
 /// Print the URL at which Git can clone the trunk or one of its folders
 ///
@@ -36,30 +36,24 @@ pub fn run(context: &Context, Args { folder, no_token, with_token }: Args) -> Re
             .hint("an operator can add one with `trunkline cluster add-git-gateway`")
     })?;
     let rewound = context.block_on(client.rewound_history())?;
-    let user = rewound.unwrap_or(HistoryName { trunk: status.trunk });
+    let history = rewound.unwrap_or(HistoryName { trunk: status.trunk });
     let token = context.settings()?.token()?;
-    let with_login = |login: String| gateway.replacen("://", &format!("://{login}@"), 1);
-    let mut url = if no_token {
-        with_login(user.to_string())
-    } else if with_token {
-        with_login(format!("{user}:{token}"))
+    let mut url = if no_token || with_token {
+        let login = if with_token { format!("{history}:{token}") } else { history.to_string() };
+        let path = rewound.map(|history| format!("{}{history}", HistoryName::PATH_PREFIX));
+        gateway.replacen("://", &format!("://{login}@"), 1) + &path.unwrap_or_default()
     } else {
-        // With the token's name in the URL, a clone never pushes with another clone's token.
-        let name = trunkline_auth::claimed_actor(token)?.name;
-        let origin =
-            with_login(format!("{user}.{}", percent_encode(name.as_bytes(), NON_ALPHANUMERIC)));
+        let name = &trunkline_auth::claimed_actor(token)?.name;
+        let account = GitAccount { gateway, history, name };
         let saved = match &context.settings()?.login_in_use {
-            Some(login_file) => git_credentials::use_login(&context.ui, &origin, login_file, &name),
-            None => git_credentials::save(&context.ui, &origin, token),
+            Some(login_file) => git_credentials::use_login(&context.ui, &account, login_file),
+            None => git_credentials::save(&context.ui, &account, token),
         };
         saved.map_err(|error| {
             error.hint("pass --no-token to give Git the token yourself, or --with-token to put it into the URL")
         })?;
-        origin
+        account.url()
     };
-    if let Some(history) = rewound {
-        url += &format!("{}{history}", HistoryName::PATH_PREFIX);
-    }
     url += "/trunk.git";
     if let Some(folder) = folder {
         const ESCAPED: &percent_encoding::AsciiSet =

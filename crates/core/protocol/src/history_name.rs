@@ -17,7 +17,7 @@ impl HistoryName {
     /// A URL's path names a history if it starts with this, followed by the name.
     pub const PATH_PREFIX: &str = "/history/";
 
-    /// Reads a trunk id, which release 0.1.0 may have given a suffix `-N`. Any other text says nothing.
+    /// Reads a trunk id, which may be followed by a dash and a token's name. Any other text says nothing.
     pub fn parse(text: &str) -> Option<Self> {
         Some(HistoryName { trunk: text.split('-').next()?.parse().ok()? })
     }

@@ -4,7 +4,7 @@ use rustix::process::Signal;
 
 use super::version::Version;
 use crate::git_gateway::{expect_refusal, for_git};
-use crate::harness::wait_until;
+use crate::harness::{Cluster, needs, wait_until};
 
 #[test]
 fn an_old_gateway_serves_git_from_upgraded_replicas_and_keeps_the_ids_of_drafts() {
@@ -59,4 +59,40 @@ fn a_draft_that_was_served_without_a_mark_gets_one() {
     Version::newest().start_node(&cluster, "git-1");
     wait_until("the gateway serves", || cluster.in_app(fetch).code() == 0);
     assert_eq!(cluster.in_app(fetch).ok(), "d1@draft.trunkline.invalid\n");
+}
+
+/// From 8.23 on, libcurl leaves the user out of the URL that it reports, and Git then forgets that user.
+const NEW_LIBCURL: &str = r#"#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <stdio.h>
+#include <string.h>
+int curl_easy_getinfo(void *handle, int what, char **answer) {
+    int code = ((int (*)(void *, int, ...))dlsym(RTLD_NEXT, "curl_easy_getinfo"))(handle, what, answer);
+    char *at = !code && what == 0x100001 ? strchr(*answer, '@') : NULL;
+    return at && asprintf(answer, "http://%s", at + 1) < 0 ? -1 : code;
+}"#;
+
+#[test]
+fn old_and_new_clones_keep_their_tokens_with_a_libcurl_that_hides_the_user() {
+    let Some(old) = Version::oldest().filter(|_| needs::programs(&["cc"])) else { return };
+    let cluster = for_git(Cluster::small());
+    cluster.land("Start", &[("app/a", "a\n")]);
+    let tokens = "mkdir -p $HOME; for name in ada ada-2 bob@example.com; do
+        trunkline token create --role land --name $name > $name.token; done";
+    cluster.shell(tokens).ok();
+    old.shell(&cluster, "git clone -q $(trunkline git-url app --token $(cat ada.token)) ada");
+    let script = format!(
+        "cc -shared -fPIC -xc - -o libcurl.so -ldl <<'END'\n{NEW_LIBCURL}\nEND
+        export LD_PRELOAD=$PWD/libcurl.so
+        if git -C ada pull; then exit 1; fi
+        url() {{ trunkline git-url app --token $(cat $1.token); }}
+        git clone -q $(url ada) again
+        for name in ada-2 bob@example.com; do git clone -q $(url $name) $name; done
+        for clone in ada again ada-2 bob@example.com; do
+            (cd $clone; git pull -q; touch $clone; git add .; git commit -qm Add; git push -q)
+        done"
+    );
+    cluster.shell(&script).ok();
+    let author = |seq| cluster.run(&format!("show --json {seq}")).json()["author"].clone();
+    assert_eq!([2, 3, 4, 5].map(author), ["ada", "ada", "ada-2", "bob@example.com"]);
 }
