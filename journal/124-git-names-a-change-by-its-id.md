@@ -2,8 +2,8 @@
 
 ## What holds today
 
-A commit that is pushed for review continues a draft only through Jujutsu's change id, a `Change-Id:` line, or `-o replace=VERSION`. Any other commit gets a draft of its own, whose id comes from the commit's id.
-So the very same commit can be pushed twice. `trunkline git-hook` installs a hook that writes the line.
+A commit that is pushed for review continues a draft only through Jujutsu's change id, a `Change-Id:` line, or `-o replace=VERSION`. A commit without an id used to get a draft of its own, and [is now refused](510-only-a-change-id-names-a-change.md).
+`trunkline git-hook` installs a hook that writes the line.
 
 ## The problem
 

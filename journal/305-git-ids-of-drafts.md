@@ -1,6 +1,6 @@
 # Finding a draft by a Git id
 
-The replicas record which draft or candidate a Git id belongs to. A gateway writes the record before a client gets the id by name or in a pack, and after it has saved a pushed commit.
+The replicas record which draft or candidate a Git id belongs to. A gateway writes the record before a client gets the id by name or in a pack. Only fetches use the record, because in a push [only a change id names a change](510-only-a-change-id-names-a-change.md).
 
 ## The problem
 

@@ -1,5 +1,11 @@
 # Knowing a draft's commit from its text
 
+## What holds today
+
+None of this. The comparison is deleted, because [only a change id names a change](510-only-a-change-id-names-a-change.md).
+
+## The design at the time
+
 A push finds a fetched draft by the commit's author, date and subject. The code is in the gateway's `push/foreign_commits.rs`.
 
 ## The problem

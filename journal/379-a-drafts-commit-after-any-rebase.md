@@ -1,5 +1,11 @@
 # Knowing a draft's commit after any rebase
 
+## What holds today
+
+None of this. The comparison is deleted, because [only a change id names a change](510-only-a-change-id-names-a-change.md).
+
+## The design at the time
+
 [A mark](397-a-mark-in-a-drafts-commit.md) has since replaced this search, except for versions from release 0.2.0.
 
 A commit stands for a version if it has that version's author's *name*, date and subject. There are two exceptions, and each rests on a stored fact.

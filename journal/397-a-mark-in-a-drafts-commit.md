@@ -1,6 +1,6 @@
 # A mark in a draft's commit
 
-The author's address in the Git commit of a draft names its version: `bob <d7@draft.trunkline.invalid>`. A push refuses such a commit beneath the pushed one, unless it backports a draft that has landed on the trunk.
+The author's address in the Git commit of a draft names its version: `bob <d7@draft.trunkline.invalid>`. Every version now has that mark, and a marked commit never lands by a push. The search below is deleted, because [only a change id names a change](510-only-a-change-id-names-a-change.md).
 
 ## The problem
 

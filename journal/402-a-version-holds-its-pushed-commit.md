@@ -1,5 +1,11 @@
 # A version holds the hash of its pushed commit
 
+## What holds today
+
+None of this. The comparison is deleted, because [only a change id names a change](510-only-a-change-id-names-a-change.md).
+
+## The design at the time
+
 A commit is refused if any of its drafts has landed on that branch after its files changed. Its drafts are those of its change id, and those with a version that was pushed with its author, date and subject.
 
 ## The problem

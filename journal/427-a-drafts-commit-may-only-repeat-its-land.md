@@ -1,5 +1,11 @@
 # A commit of an amended draft may only repeat its land
 
+## What holds today
+
+None of this. The comparison is deleted, because [only a change id names a change](510-only-a-change-id-names-a-change.md).
+
+## The design at the time
+
 A commit belongs to a draft if it has the draft's change id, or the author, date and subject of a commit that was pushed for it.
 Once an amended draft has landed, such a commit passes only if it changes the same paths as the land, and adds and removes the same lines.
 

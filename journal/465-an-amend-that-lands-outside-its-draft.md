@@ -1,5 +1,11 @@
 # An amend that lands outside its draft
 
+## What holds today
+
+None of this. The comparison is deleted, because [only a change id names a change](510-only-a-change-id-names-a-change.md).
+
+## The design at the time
+
 Before a push lands a commit whose draft has not landed, the gateway reads the lands since that draft's base. If one of them is an amend of the commit, the commit [may only repeat that land](427-a-drafts-commit-may-only-repeat-its-land.md).
 
 A land is an amend if it has the commit's change id, or the mark of one of its versions. It is also one if it has the commit's author and date, and shares an edit with a version.

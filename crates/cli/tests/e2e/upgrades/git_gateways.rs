@@ -42,7 +42,7 @@ fn an_old_gateway_serves_git_from_upgraded_replicas_and_keeps_the_ids_of_drafts(
 
 #[test]
 fn a_draft_that_was_served_without_a_mark_gets_one() {
-    let Some(old) = Version::of_commit("128a5779") else { return };
+    let Some(old) = Version::second_release() else { return };
     let cluster = for_git(old.start_cluster("--replicas 1 --caches 1"));
     let start = "git init -q -b main app; cd app; git remote add origin $GIT/trunk.git";
     cluster.shell(start).ok();
