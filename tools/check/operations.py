@@ -233,7 +233,7 @@ class Operations(Faults):
         return self.refuse_in_the_bucket([self.rng.choice(self.rig.bucket.ports)], (404, "NoSuchBucket"))
 
     def upgrade(self):
-        """Replaces the old program on one machine at a time, in any order, while the clients go on and leaders die.
+        """Replaces the old program on one machine at a time, in the documented order, while the clients go on and leaders die.
         The old program first makes a working copy with unlanded work, a backup and a clone."""
         rig, keeper, archivist = self.rig, Amender(self.rig, "keeper", machine=1), Archivist(self.rig, "keeper")
         rig.stop.wait(15)
@@ -242,7 +242,7 @@ class Operations(Faults):
         edited, before = keeper.write_lines(), keeper.run("status")
         until(lambda: archivist.cli("backup", rig.tmp / "backup-old")[0]["code"] == 0, "a backup by the old program", 60)
         self.client.read_old_clones()
-        for node in self.rng.sample([*rig.nodes, "the clients"], len(rig.nodes) + 1):
+        for node in [*rig.in_upgrade_order(self.rng), "the clients"]:
             t0 = now()
             if node == "the clients":
                 rig.use_program(rig.new_program)
@@ -258,8 +258,6 @@ class Operations(Faults):
                 self.inject("kill_leader")
         self.inject("kill_node_caches")
         self.client.compare("P51", self.has_risen(), True, "whether the feature level rose within 60 s")
-        rig.record.note("upgraded", t0=now())
-        rig.upgraded.set()
         after = keeper.run("status")
         shown = [it and [it["base"], it["commits"], it["changes"]] for it in (after, before)]
         keeper.compare("P51 P105", *shown, "the status of the old program's working copy")

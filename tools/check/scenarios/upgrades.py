@@ -9,11 +9,11 @@ from scenarios.servers import landing, more_lands, note_fault, read_ledger
 
 
 def go_back_before_the_last_upgrade(it):
-    """All nodes but one replica are upgraded under load. Each then goes back to the older program, and forth again."""
+    """All replicas but one are upgraded under load. Each then goes back to the older program, and then all nodes are upgraded."""
     rig, last = it.rig, it.rng.choice(it.rig.replicas)
 
     def install(nodes, program):
-        for node in it.rng.sample(nodes, len(nodes)):
+        for node in nodes:
             with rig.killed(node, how=signal.SIGTERM):
                 node["command"][0] = str(program)
             is_ready = rig.settle()
@@ -28,18 +28,18 @@ def go_back_before_the_last_upgrade(it):
             more_lands(acknowledged)
             note_fault(it, "change_the_program")
 
-    others = [node for node in rig.nodes if node is not last]
+    others = [node for node in rig.replicas if node is not last]
     with landing(it, rig.replicas + rig.caches) as acknowledged:
-        install(others, rig.new_program)
+        install(it.rng.sample(others, len(others)), rig.new_program)
         id, version = it.propose({"draft": "text\n"})
-        install(others, rig.older_program)
+        install(it.rng.sample(others, len(others)), rig.older_program)
         it.observe(
             "P51",
             "the answer to the older program's submit of a draft that the newer one saved",
             it.post(id, "submit", version=version),
             "ok",
         )
-        install([node for node in rig.replicas if node is not last] + [last], rig.new_program)
+        install(rig.in_upgrade_order(it.rng), rig.new_program)
     read_ledger(it, "P51", acknowledged)
 
 
@@ -89,8 +89,14 @@ def older_program_meets_newer_data(it):
 
 
 def newer_program_meets_an_older_working_copy(it):
-    """The older program leaves a commit and every kind of edit, and its node cache stops. The newer one must land them all."""
+    """After the servers' upgrade, the older program leaves a commit and every kind of edit, and its node cache stops.
+    The newer one must land them all."""
     rig = it.rig
+    for node in rig.in_upgrade_order(it.rng):
+        with rig.killed(node, how=signal.SIGTERM):
+            node["command"][0] = str(rig.new_program)
+        need(rig.settle(), "the cluster did not settle")
+    need(Operations(rig, it, []).has_risen(), "the feature level did not rise")
     for method in METHODS:
         it.folder = it.mark()
         it.put(dict.fromkeys(["committed", "edited", "deleted", "moved/file", "kept"], "old\n"))

@@ -25,10 +25,8 @@ pub(crate) struct SlowState {
     pub strays: Arc<AtomicBool>,
 }
 
-fn mark_everything(command: &mut Bytes) {
-    if let Ok(Command::StoredThrough(_)) = Command::decode(command) {
-        *command = Command::StoredThrough(u64::MAX).encode();
-    }
+fn is_mark(command: &Bytes) -> bool {
+    matches!(Command::decode(command), Ok(Command::StoredThrough(_)))
 }
 
 #[async_trait]
@@ -45,8 +43,10 @@ impl Machine for SlowState {
         if self.strays.swap(false, Ordering::Relaxed) {
             commands.push(Command::TakeSerial(TokenId::new("stray".into(), 1)).encode());
         }
-        if self.bug == Some(Bug::ContentsDroppedEarly) {
-            commands.iter_mut().for_each(mark_everything);
+        if self.bug == Some(Bug::ContentsDroppedEarly) && commands.iter().any(is_mark) {
+            // Without the release, the leader would read the contents back and store those that are missing.
+            commands.push(Command::StoredThrough(u64::MAX).encode());
+            commands.push(Command::Release(u64::MAX).encode());
         }
         if self.bug == Some(Bug::StaleJudgement) {
             for command in &mut commands {

@@ -131,10 +131,7 @@ impl World {
         // Small, so that logs are cut and snapshots sent all the time.
         config.log_keep_count = self.random.random_range(5..100);
         config.log_cache_bytes = self.random.random_range(0..20_000);
-        if self.options.has_reviews || self.options.has_regions {
-            // Only then does the cluster reach the feature level of drafts.
-            config.software = trunkline_replica::software();
-        }
+        config.software = trunkline_replica::software();
         let is_starved = tokio::sync::watch::Sender::new(false);
         config.is_starved = is_starved.subscribe();
         (self.options.configure)(&mut config);
@@ -146,13 +143,12 @@ impl World {
             backlog_bytes_max,
             upload_backlog_bytes_max: backlog_bytes_max,
             upload_keep_s: crate::requests::UPLOAD_KEEP.as_secs(),
+            // Short, so that contents leave the replicas while the faults go on.
+            stored_keep_s: 1,
             ..Limits::default()
         };
         if self.options.has_reviews {
             limits.week_s = reviews::WEEK.as_secs();
-        }
-        if self.options.has_regions {
-            limits.stored_keep_s = 1;
         }
         let last_info = StateInfo::default();
         self.hosts.push(Host {
@@ -441,9 +437,9 @@ impl World {
         // With no backlog left, every content must be in the blob store.
         self.run_until("the contents are stored", all(|own, _| own.objects_to_store() == 0))?;
         self.run_until("unnamed uploads expire", all(|own, _| own.uploads.unstored_bytes == 0))?;
+        self.run_until("nothing is retained", all(|own, _| own.retained().bytes == 0))?;
         self.check_contents()?;
         if self.options.has_regions {
-            self.run_until("nothing is retained", all(|own, _| own.retained().bytes == 0))?;
             let trunk = check::read_trunk(&running[0]);
             let files =
                 trunk.iter().flat_map(|land| land.changes.iter()).filter_map(|change| change.file);

@@ -10,7 +10,7 @@ use trunkline_auth::SigningKey;
 use trunkline_client::Client;
 use trunkline_model::TrunkId;
 use trunkline_node::ReplicaConfig;
-use trunkline_protocol::{AdminReply, AdminRequest, ErrorCode, Grant, Revocations, Role};
+use trunkline_protocol::{AdminReply, AdminRequest, Grant, Revocations, Role};
 use trunkline_store::{BlobStore, Config, FOUNDERS};
 
 use crate::folder::{ClusterFolder, RestoredHistory};
@@ -21,12 +21,10 @@ const ANSWER_WAIT: Duration = Duration::from_secs(2);
 const TOKEN_LIFETIME_S: u64 = 86_400;
 
 /// What the replicas have said about a folder that none of them refuses.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum StoreCheck {
     /// No replica that is sure to know the newest seal has answered.
     Unconfirmed,
-    /// The cluster works, but its replicas are of a release that tells no seal.
-    Unsupported,
     /// The store is no older copy.
     Current,
 }
@@ -94,15 +92,10 @@ fn judge(answers: &[Answer], replicas: usize, is_new_folder: bool) -> StoreCheck
     if is_new_folder && 2 * answers.iter().filter(|(_, seal)| seal.is_ok()).count() > replicas {
         return StoreCheck::Current;
     }
-    let verdicts =
-        answers.iter().map(|(has_caught_up, seal)| match seal.as_ref().map_err(|it| it.code) {
-            Ok(_) if *has_caught_up => StoreCheck::Current,
-            Err(ErrorCode::Unsupported | ErrorCode::Invalid) if *has_caught_up => {
-                StoreCheck::Unsupported
-            }
-            _ => StoreCheck::Unconfirmed,
-        });
-    verdicts.max().unwrap_or(StoreCheck::Unconfirmed)
+    match answers.iter().any(|(has_caught_up, seal)| *has_caught_up && seal.is_ok()) {
+        true => StoreCheck::Current,
+        false => StoreCheck::Unconfirmed,
+    }
 }
 
 /// An administrator's client and the replicas' URLs, from what a replica's own folder holds.
@@ -152,13 +145,5 @@ mod tests {
         assert_eq!(judge(&answers, 3, false), StoreCheck::Unconfirmed);
         assert_eq!(judge(&answers, 3, true), StoreCheck::Current);
         assert_eq!(judge(&answers, 5, true), StoreCheck::Unconfirmed);
-    }
-
-    #[test]
-    fn a_repair_succeeds_with_a_note_while_no_replica_tells_its_seal() {
-        let old = || (true, Err(trunkline_protocol::Error::unsupported("unknown request")));
-        assert_eq!(judge(&[old(), old()], 3, false), StoreCheck::Unsupported);
-        let new = (true, Ok(AdminReply::StoreSeal(None)));
-        assert_eq!(judge(&[old(), new, old()], 3, false), StoreCheck::Current);
     }
 }

@@ -8,7 +8,6 @@
 mod versions;
 
 use std::collections::{BTreeSet, HashSet};
-use std::time::{Duration, Instant};
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use trunkline_client::Client;
@@ -26,9 +25,6 @@ const READS_AT_ONCE: usize = 32;
 
 /// An attempt fails only if a large file arrives between the last scan and the tombstone.
 const ATTEMPTS_MAX: usize = 200;
-
-/// A cache hears of a repeated purge a little later than the replicas.
-const REPETITION_WAIT: Duration = Duration::from_secs(10);
 
 /// Every purge, oldest first.
 pub async fn status(client: &Client) -> Result<Vec<PurgeStatus>> {
@@ -210,38 +206,15 @@ impl Purge {
             repeats: is_repeated.then_some(self.file.content),
         };
         let earlier_count = self.earlier.len() as u64;
-        let repetition = is_repeated.then(|| tombstone.clone().into_repetition(earlier_count));
         let purge =
             NewPurge { tombstone, reason: reason.into(), checked: self.checked, earlier_count };
-        ask(&self.client, PurgeRequest::Record(purge)).await?;
-        match repetition {
-            Some(repetition) => self.check_is_logged(&repetition).await,
-            None => Ok(()),
-        }
-    }
-
-    /// A node of release 0.2.0 accepts a repetition, and does nothing.
-    async fn check_is_logged(&self, repetition: &Tombstone) -> Result<()> {
-        let deadline = Instant::now() + REPETITION_WAIT;
-        while self.client.tombstones().await?.get(repetition.content).is_none() {
-            if Instant::now() > deadline {
-                return Err(Error::unavailable(
-                    "the content is purged already, but the cluster has not confirmed that it will \
-                     erase it again; upgrade any node of release 0.2.0, then try again",
-                ));
-            }
-            tokio::time::sleep(REPETITION_WAIT / 50).await;
-        }
-        Ok(())
+        ask(&self.client, PurgeRequest::Record(purge)).await.map(drop)
     }
 
     async fn list_versions_under_other_names(&mut self) -> Result<()> {
         let names = self.paths.iter().chain([&self.path]).cloned().collect();
-        match versions::under_all_names(&self.client, names).await {
-            // Release 0.2.0 can list only the versions at the path itself, which are known already.
-            Err(error) if error.code == ErrorCode::Unsupported => {}
-            versions => self.list_versions(versions?.iter()),
-        }
+        let versions = versions::under_all_names(&self.client, names).await?;
+        self.list_versions(versions.iter());
         Ok(())
     }
 

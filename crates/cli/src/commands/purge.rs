@@ -98,7 +98,7 @@ pub async fn run(context: &Context, Args { action, path, at, local, reason }: Ar
     let mut body =
         json!({"content": content, "other_versions": versions, "sharing_chunks": sharing});
     if purge.has_unknown_chunks {
-        text += "This command cannot tell which other files keep chunks of it, because release 0.2.0 did \
+        text += "This command cannot tell which other files keep chunks of it, because its first purge did \
                  not record them. To find those files, purge a copy of it with `--local`.\n";
         body["has_unknown_chunks"] = json!(true);
     }

@@ -166,11 +166,6 @@ pub async fn run(context: &Context, args: Args) -> Result {
         false => format!("Start it with: trunkline up --detach --dir {dir}"),
     };
     let mut result = json!({"seq": seq});
-    if store_check == StoreCheck::Unsupported {
-        context
-            .ui
-            .note("Replicas of release 0.2.0 cannot confirm that this folder is no older copy.");
-    }
     if store_check != StoreCheck::Current {
         result["store_unchecked"] = json!(true);
     }

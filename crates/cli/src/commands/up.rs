@@ -86,7 +86,7 @@ pub async fn run(context: &Context, args: Args) -> Result {
     let show = |message| progress.set_message(message);
     let start = async {
         let mut started = local::start(&cluster, &show).await?;
-        if local::add_first_search_nodes(&mut cluster, &layout).await? {
+        if local::add_first_search_nodes(&mut cluster, &layout)? {
             started.processes.extend(local::start(&cluster, &show).await?.processes);
         }
         Result::<_>::Ok(started)

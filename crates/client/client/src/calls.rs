@@ -13,8 +13,8 @@ use trunkline_protocol::wire::{
 use trunkline_protocol::{
     AdminReply, AdminRequest, Blame, BlameRequest, Error, ErrorCode, Freshness, GitHeadOffer,
     GitIndexReply, GitIndexRequest, HookChange, HookList, LandRequest, LandsByRequest, LogRequest,
-    Manifest, ManifestRequest, NewChangeset, PackedObject, PathRevision, PurgeRequest, RequestId,
-    Result, Revocations, SearchPage, SearchRequest, SignInReply, SignInRequest, Status, Summary,
+    Manifest, ManifestRequest, NewChangeset, PackedObject, PathRevision, RequestId, Result,
+    Revocations, SearchPage, SearchRequest, SignInReply, SignInRequest, Status, Summary,
 };
 
 use crate::Client;
@@ -262,7 +262,7 @@ impl Client {
 
     /// Reads or changes the Git index.
     pub async fn git_index(&self, request: GitIndexRequest) -> Result<GitIndexReply> {
-        self.asking_for(Freshness::Confirmed).call_with_fallback(request).await
+        self.asking_for(Freshness::Confirmed).call(request).await
     }
 
     /// Records the head that a Git gateway is about to offer, and gives the newest such head.
@@ -282,12 +282,7 @@ impl Client {
 
     /// Makes an administrator's request.
     pub async fn admin(&self, request: AdminRequest) -> Result<AdminReply> {
-        match &request {
-            AdminRequest::Purge(purge) if matches!(**purge, PurgeRequest::ScanPaths { .. }) => {
-                self.call_with_fallback(request).await
-            }
-            _ => self.call(request).await,
-        }
+        self.call(request).await
     }
 
     /// Takes a step of signing in. The nodes ignore this client's own token.

@@ -128,7 +128,7 @@ impl Client {
     /// The next events from `from` on, after a wait of up to a second. Without `from`, the answer
     /// comes at once and only tells the number of the next event.
     pub async fn draft_events(&self, from: Option<EventNumber>) -> Result<DraftEvents> {
-        let call = DraftEventsCall { from, knows_voided_and_renewed: Some(true) };
+        let call = DraftEventsCall { from };
         self.with_quorum().call_on(ConnectionKind::LongPoll, call).await
     }
 

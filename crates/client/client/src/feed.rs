@@ -150,8 +150,8 @@ impl FeedFollower {
         let at = self.rotation.next(|_| true).expect("a client has a node");
         let node = self.client.nodes[at].clone();
         let expected = Seq(self.next.0 - u64::from(self.last_id.is_some()));
-        let encoded = EncodedCall::new(&FeedCall(expected, Some(true)), self.id.clone())?
-            .on(ConnectionKind::Feed);
+        let encoded =
+            EncodedCall::new(&FeedCall(expected), self.id.clone())?.on(ConnectionKind::Feed);
         match timeout(self.idle_timeout, self.client.open(&node, &encoded)).await {
             Ok(answer) => Ok(Subscription { answer: answer?, node, expected }),
             Err(_) => Err(self.note_timeout(&node)),

@@ -45,8 +45,7 @@ struct FloorState {
 #[derive(Debug)]
 struct FloorFile {
     file: File,
-    /// Holds an empty file with the name `0-NUMBER` for each pending number. Release 0.1.0 expects
-    /// the prefix.
+    /// Holds an empty file with the name `0-NUMBER` for each pending number.
     pending_folder: PathBuf,
     /// Whether the last attempt to take the lock failed. The next attempt then does not wait.
     was_locked_out: bool,

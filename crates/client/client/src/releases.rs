@@ -15,11 +15,7 @@ use crate::Client;
 impl Client {
     /// Looks up branches and tags.
     pub async fn releases(&self, query: ReleaseQuery) -> Result<Releases> {
-        let client = self.asking_for(Freshness::Confirmed);
-        match query {
-            ReleaseQuery::FindImported(_) => client.call_with_fallback(query).await,
-            _ => client.call(query).await,
-        }
+        self.asking_for(Freshness::Confirmed).call(query).await
     }
 
     /// Changes a branch or a tag, and gives it as it is after that.

@@ -140,15 +140,8 @@ impl Client {
         self.call_encoded(&encoded).await
     }
 
-    /// For callers that have another way if the call is [unsupported](ErrorCode::Unsupported). They get
-    /// that refusal even while some nodes are down.
-    pub(crate) async fn call_with_fallback<C: Call<Reply: Wire>>(
-        &self,
-        call: C,
-    ) -> Result<C::Reply> {
-        self.call_encoded(&EncodedCall::new(&call, RequestId::current())?.with_fallback()).await
-    }
-
+    /// For callers that do without the call if it is [unsupported](ErrorCode::Unsupported), as it is by a
+    /// node of another role. They get that refusal even while some nodes are down.
     pub(crate) async fn call_with_fallback_on<C: Call<Reply: Wire>>(
         &self,
         kind: ConnectionKind,

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use trunkline_model::{ChangeId, Extensions, RepoPath, Seq};
-use trunkline_protocol::{Error, ErrorCode, LogRequest, NewChangeset, ReleaseQuery, Result};
+use trunkline_model::{Extensions, RepoPath, Seq};
+use trunkline_protocol::{Error, LogRequest, NewChangeset, ReleaseQuery, Result};
 
 use crate::Client;
 
@@ -139,14 +139,7 @@ impl Client {
 
     /// The land of the imported commit whose id starts with these digits.
     pub(crate) async fn find_imported(&self, digits: String) -> Result<Option<Seq>> {
-        let on_trunk = ChangeId::new(format!("{}{digits}", NewChangeset::GIT_ID_PREFIX))?;
-        match self.releases(ReleaseQuery::FindImported(digits)).await {
-            // Release 0.2.0 finds only a whole id, on the trunk.
-            Err(error) if error.code == ErrorCode::Unsupported => {
-                self.find_change_on(None, on_trunk).await
-            }
-            answer => Ok(answer?.land),
-        }
+        Ok(self.releases(ReleaseQuery::FindImported(digits)).await?.land)
     }
 }
 

@@ -95,8 +95,8 @@ pub struct DraftVersion {
     #[serde(skip)]
     pub merged_authors: Option<Vec<String>>,
     // The number 12 was the week from before the first renewal.
-    /// Set if `41+d7` leaves out the parents that had landed by 41. It is not set for a version that was
-    /// saved while a node ran release 0.2.0, which lays all parents over the number.
+    /// Set if `41+d7` leaves out the parents that had landed by 41. Only versions from
+    /// release 0.2.0 or before lack it, and they lay all parents over the number.
     #[n(13)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub omits_landed_parents: Option<bool>,

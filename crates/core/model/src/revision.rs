@@ -113,8 +113,7 @@ pub enum Layer {
     Candidate(CandidateNumber),
 }
 
-// Working copies and node caches of 0.1.0 have a version's number in the same place. They refuse a
-// negative number, and so never take a candidate for something else.
+// A version is stored as its bare number, so a candidate takes the negative numbers.
 encode_as!(
     Layer,
     |layer| match *layer {

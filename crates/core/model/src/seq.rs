@@ -147,7 +147,10 @@ mod tests {
         let seq = BranchNumber(3).at(2);
         assert_eq!((seq.branch(), seq.number()), (Some(BranchNumber(3)), 2));
         assert_eq!(codec::decode::<Seq>(&codec::encode(&seq)).unwrap(), seq);
-        assert!(codec::decode::<u64>(&codec::encode(&seq)).is_err(), "0.1.0 must refuse it");
+        assert!(
+            codec::decode::<u64>(&codec::encode(&seq)).is_err(),
+            "it must not pass for a trunk number"
+        );
         assert_eq!(codec::decode::<Seq>(&codec::encode(&seq.0)).unwrap().branch(), None);
         assert_eq!(seq.0.to_string().parse::<Seq>().unwrap().branch(), None);
     }

@@ -366,7 +366,7 @@ pub enum AdminRequest {
         #[n(0)]
         name: String,
     },
-    // Variant 5 was used by release 0.1.0.
+    // Variant 5 is retired.
     /// Asks how far the answering replica's disk is. This needs no majority.
     #[n(6)]
     DescribeDisk,
@@ -516,7 +516,7 @@ pub struct DiskInfo {
     /// most complete disk. It is `None` for a disk whose state is empty or damaged.
     #[n(1)]
     pub position: Option<(u64, u64, u64)>,
-    /// Release 0.2.0 gives none.
+    /// Who the disk is, and what it knows of the other members.
     #[n(2)]
     pub details: Option<DiskDetails>,
 }

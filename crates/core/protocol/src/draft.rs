@@ -546,7 +546,7 @@ pub struct DraftEvents {
     /// The week by which versions expire. It is set only in the answer to a request without a start.
     #[n(2)]
     pub week: Option<u64>,
-    // Fields 3 and 4 were used by release 0.1.0.
+    // Fields 3 and 4 are retired.
     /// Set if the cluster began with a restore or a loss of data, and only in the answer to a request
     /// without a start.
     #[n(5)]

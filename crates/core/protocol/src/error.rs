@@ -126,7 +126,7 @@ impl ErrorCode {
     }
 }
 
-/// Part of a message that commands recognize, also in the answers of older node caches.
+/// Part of a message that commands recognize.
 const NAMED_BY_TRUNK: &str = "although the trunk names it";
 /// Likewise.
 const LOST_BY_STORE: &str = "the blob store has lost or damaged it";

@@ -187,7 +187,6 @@ pub struct Authorship {
     #[n(1)]
     pub time: Timestamp,
     /// Of a merge, the value of [`Extensions::MERGED_COMMITS`](trunkline_model::Extensions::MERGED_COMMITS).
-    /// Release 0.2.0 drops it.
     #[n(2)]
     pub merged_commits: Option<String>,
 }

@@ -56,7 +56,8 @@ impl VersionRange {
         if caller.newest < self.oldest {
             return Err(Error::unsupported(format!(
                 "this client is too old for the server: it has protocol version {}, and the server \
-                 needs {} or later; upgrade trunkline on the client",
+                 needs {} or later; stop any running node cache with `trunkline daemon stop`, \
+                 and upgrade trunkline on the client",
                 caller.newest, self.oldest
             )));
         }

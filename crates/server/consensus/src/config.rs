@@ -29,7 +29,7 @@ pub struct Software {
     /// The highest feature level whose commands the replica's machine can apply.
     #[n(1)]
     pub feature_level: u32,
-    /// The port on which the replica hears from clients. Release 0.2.0 does not tell it.
+    /// The port on which the replica hears from clients.
     #[n(2)]
     pub client_port: Option<u16>,
 }
@@ -50,8 +50,8 @@ pub struct Config {
     /// The ids of this member's earlier disks that the operator has declared lost for good. This replica
     /// answers surveys for them, as it would if it had their address.
     pub lost_disks: Vec<u64>,
-    /// Orders the machines that have had this member's name. A replica never takes the place of a running
-    /// one of a later generation.
+    /// Orders the machines that have had this member's name. A replica takes the place of a running
+    /// one only if that is of an earlier generation.
     pub generation: u64,
     /// What this replica tells peers that ask for its version.
     pub software: Software,

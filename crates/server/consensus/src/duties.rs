@@ -88,11 +88,7 @@ impl Node {
         call_back: Option<(ReplicaId, String)>,
     ) -> Result<Response, Error> {
         let request = Request::Probe { to, padding: Bytes::from_static(&PADDING), call_back };
-        match self.peers.call(address, Lane::Probes, &request).await {
-            // Release 0.2.0 has got the probe, but cannot call back.
-            Err(Error::Refused(_)) => Ok(Response::Done),
-            outcome => outcome,
-        }
+        self.peers.call(address, Lane::Probes, &request).await
     }
 
     pub(crate) async fn answer_probe(

@@ -12,7 +12,7 @@ use crate::encoding::encode;
 use crate::node::Node;
 use crate::peer::framing::{self, Frames, HANDSHAKE_TIMEOUT};
 use crate::peer::wire::{
-    Hello, LeaderRequest, Numbered, Purpose, Request, Response, TICKETS_VERSION, VERSIONS, Welcome,
+    Hello, LeaderRequest, Numbered, Purpose, Request, Response, VERSIONS, Welcome,
 };
 use crate::session::snapshot;
 use crate::{Error, Incoming, Transport, guard, lending};
@@ -54,10 +54,6 @@ async fn serve_connection(node: Arc<Node>, incoming: Incoming) -> io::Result<()>
     let mut frames = framing::frames(timeout(HANDSHAKE_TIMEOUT, incoming).await??);
     let hello = framing::receive::<Hello>(&mut frames, HANDSHAKE_TIMEOUT);
     let hello = timeout(HANDSHAKE_TIMEOUT, hello).await??;
-    if hello.newest_version < TICKETS_VERSION {
-        // This may be the replica that left the ticket, which an older program would not void.
-        *node.held_ticket.lock() = None;
-    }
     match check_hello(&node.config.cluster_id, hello) {
         Ok(Purpose::Calls) => answer_calls(&node, frames).await,
         Ok(Purpose::Snapshot { to, vote }) => snapshot::receive(&node, frames, to, vote).await,

@@ -398,7 +398,6 @@ fn the_trees_of_version_1_are_served_at_once_and_built_upon() {
     assert_every_tree_is_whole(&derived, &history[..1], 5);
     run_until_idle(&derived, &trunk);
     assert_every_tree_is_whole(&derived, &history, 5);
-    // Release 0.1.0 cannot read the new rows, and sees from this that it must derive its own.
     let cursor = derived.current().store.key_space(trees::KIND).cursor().unwrap();
     assert_eq!(cursor.unwrap().version, 2);
 }

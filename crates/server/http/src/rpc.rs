@@ -230,7 +230,7 @@ async fn objects(repo: Repo, ObjectsCall(mut ids, asker): ObjectsCall) -> Result
     Ok(framed(repo.objects(ids, asker).and_then(encode).try_flatten().boxed()))
 }
 
-async fn feed(repo: Repo, FeedCall(from, _): FeedCall) -> Result<Body> {
+async fn feed(repo: Repo, FeedCall(from): FeedCall) -> Result<Body> {
     let events = repo.feed(from.max(Seq(1)));
     let frames = events.map(|event| event.map_or_else(Frame::Failed, Frame::Event).encode());
     Ok(framed(charge_events(repo.context().budget.clone(), frames)))

@@ -68,5 +68,5 @@ pub struct RegionalCache {
     /// The requests for events of drafts that wait at a replica.
     draft_polls: Arc<trunkline_admission::FairPool>,
     /// Why the last attempt to become ready failed.
-    last_start_error: parking_lot::Mutex<Option<String>>,
+    last_start_error: Arc<parking_lot::Mutex<Option<String>>>,
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use trunkline_client::Client;
 use trunkline_protocol::{ErrorCode, Revocations};
@@ -11,7 +12,7 @@ use trunkline_store::StoredRevocations;
 use crate::limits::{CONFIRMATION_INTERVAL, REVOCATIONS_WAIT};
 use crate::trunk::TrunkState;
 
-/// A cache confirms a list again at this interval, in case the replicas have lost its record.
+/// A cache confirms a list again at this interval, in case the replica that it reached was behind.
 const REPEAT_INTERVAL: Duration = Duration::from_secs(3);
 
 /// Asks the blob store, and otherwise each of `upstreams`. News from another node keeps its age, so
@@ -53,7 +54,11 @@ async fn ask(upstream: &Client) -> Option<(Arc<Revocations>, Duration)> {
 }
 
 /// Tells the replicas of each list that this cache has received, because `token revoke` waits for that.
-pub(crate) async fn keep_confirming(trunk: Arc<TrunkState>, replicas: Client) {
+pub(crate) async fn keep_confirming(
+    trunk: Arc<TrunkState>,
+    replicas: Client,
+    last_start_error: Arc<Mutex<Option<String>>>,
+) {
     let (replicas, mut confirmed) = (replicas.with_deadline(REVOCATIONS_WAIT), None);
     let mut confirmed_at = Instant::now();
     loop {
@@ -68,8 +73,10 @@ pub(crate) async fn keep_confirming(trunk: Arc<TrunkState>, replicas: Client) {
         let is_current = match replicas.confirm_revocations(known.clone()).await {
             Ok(is_current) => is_current,
             Err(error) if error.code == ErrorCode::Unsupported => {
-                tracing::error!(%error, "this cache cannot serve; upgrade the replicas first");
-                sleep(REPEAT_INTERVAL).await;
+                let problem = "they are too old for this cache; upgrade the replicas first";
+                if last_start_error.lock().replace(problem.into()).as_deref() != Some(problem) {
+                    tracing::error!(%error, "cannot join the replicas, because {problem}");
+                }
                 continue;
             }
             Err(_) => continue,

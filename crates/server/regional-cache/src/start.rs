@@ -97,7 +97,12 @@ async fn assemble(
     }
     let copies = store.clone().map(|store| StoredRevocations::new(store, trunk_id));
     let upstreams = near_region.iter().cloned().chain([replicas.client()]).collect();
-    tasks.spawn(revocations::keep_confirming(trunk.clone(), replicas.client()));
+    let last_start_error = Arc::default();
+    tasks.spawn(revocations::keep_confirming(
+        trunk.clone(),
+        replicas.client(),
+        Arc::clone(&last_start_error),
+    ));
     tasks.spawn(revocations::keep_current(trunk.clone(), copies, upstreams));
     let objects = Arc::new(ObjectCache::new(
         LocalObjects::new(objects_bytes, disk),
@@ -133,7 +138,7 @@ async fn assemble(
         manifest_pieces: crate::memory::bounded(pieces_bytes, USUAL_PIECE_BYTES, PieceWeight),
         send_queues,
         draft_polls: FairPool::new(DRAFT_POLLS_MAX),
-        last_start_error: Default::default(),
+        last_start_error,
         prefetcher: Prefetcher::start(objects.clone(), prefetch_burst_bytes, tasks),
         background,
         replicas,

@@ -1,7 +1,7 @@
 //! The blob store as the log's witness, which tells a replica that its disk is an older copy.
 //!
 //! Each record has a name of its own, because a put that arrives late could otherwise replace a
-//! newer record. A commit is an empty value, whose name has a suffix that older versions skip.
+//! newer record. A commit is an empty value, whose name has a suffix.
 //! So is a ticket, and the note that voids it. Those two are rare, and are never deleted.
 //!
 //! A listing cannot show that its newest entry is missing. So two *pointers* with fixed names repeat the
@@ -9,8 +9,8 @@
 //! pointer only ever adds to the listing.
 //!
 //! A pointer that is damaged or missing may have vanished together with newer positions of its kind. The other
-//! of two stores cannot make up for that, because it may have been down when they were written. A new store
-//! has no pointers yet, and release 0.2.0 writes none, so the note `witnessed/TRUNK` says that a store had both.
+//! of two stores cannot make up for that, because it may have been down when they were written. A store that is
+//! new, or from before pointers existed, has none, so the note `witnessed/TRUNK` says that a store had both.
 
 use std::io;
 
@@ -444,7 +444,7 @@ mod tests {
                 assert_eq!(sound_newest(&witness).await, None, "{pointer} holds {rest:?}");
                 assert!(witness.may_have_lost_positions().await.unwrap());
             };
-            // Release 0.2.0 writes no pointers.
+            // A record from before pointers existed.
             witness.store.put_named(&witness.name(at(1)), "old".into()).await.unwrap();
             assert_eq!(sound_newest(&witness).await, Some((at(1), "old".into())));
             witness.add(at(2), "lost".into()).await.unwrap();

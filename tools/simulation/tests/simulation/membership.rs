@@ -114,18 +114,20 @@ fn a_replaced_machine_with_an_empty_or_damaged_disk_does_not_oust_its_successor(
     successor_stays_after(|world, host| world.damage_log(host, true))
 }
 
-/// Release 0.2.0 gave a successor no later generation.
+/// A machine that was replaced before generations existed has the same one as its successor.
 #[test]
-fn an_empty_machine_of_the_same_generation_takes_the_vote_and_loses_no_land() -> Outcome {
+fn an_empty_machine_of_the_same_generation_takes_no_vote_and_loses_no_land() -> Outcome {
     let options = Options { configure: |config| config.generation = 0, ..Options::new(3) };
     let (mut world, [leader, member, _]) = crate::busy_cluster(1, options)?;
     let (twin, _) = world.add_host(&format!("r{member}"));
     world.start(twin);
     world.run_for_ms(5000);
-    assert_eq!(voters(&world, leader)[member], format!("r{member}@{twin}"));
+    assert!(!is_ready(&world, twin));
+    assert_eq!(voters(&world, leader)[member], format!("r{member}@{member}"));
     world.kill(leader);
     assert_lands(&mut world);
-    world.kill(member);
+    assert!(!is_ready(&world, twin), "a new leader has admitted it");
+    world.kill(twin);
     world.start(leader);
     world.finish()
 }

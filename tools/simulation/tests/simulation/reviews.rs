@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use trunkline_consensus::Config;
 use trunkline_model::{
     Change, ChangeId, Changes, FileEntry, Mode, RetryId, Seq, Vote, pack_content,
 };
@@ -67,9 +66,7 @@ fn save_draft(world: &mut World, host: usize, id: &ChangeId) {
 
 #[test]
 fn two_copies_of_a_vote_get_one_verdict_while_the_draft_is_abandoned() -> Outcome {
-    let configure = |config: &mut Config| config.software = trunkline_replica::software();
-    let (mut world, [leader, first, second]) =
-        busy_cluster(1, Options { configure, ..Options::new(3) })?;
+    let (mut world, [leader, first, second]) = busy_cluster(1, Options::new(3))?;
     world.run_for_ms(3000);
     world.direct_clients_to(&[leader]);
     for host in [first, second] {
@@ -102,9 +99,7 @@ fn two_copies_of_a_vote_get_one_verdict_while_the_draft_is_abandoned() -> Outcom
 
 #[test]
 fn a_block_stops_a_direct_land_that_it_overtakes() -> Outcome {
-    let configure =
-        |config: &mut Config| config.software.feature_level = trunkline_state::FEATURE_LEVEL;
-    let (mut world, [leader, slow, _]) = busy_cluster(1, Options { configure, ..Options::new(3) })?;
+    let (mut world, [leader, slow, _]) = busy_cluster(1, Options::new(3))?;
     world.run_for_ms(3000);
     world.direct_clients_to(&[leader]);
     let land = |world: &World, host, id: &ChangeId, path: &str, text: &str| {
@@ -144,8 +139,7 @@ fn a_block_stops_a_direct_land_that_it_overtakes() -> Outcome {
 
 #[test]
 fn a_small_save_does_not_wait_behind_the_many_saves_of_another_token() -> Outcome {
-    let configure = |config: &mut Config| config.software = trunkline_replica::software();
-    let (mut world, [leader, ..]) = busy_cluster::<3>(1, Options { configure, ..Options::new(3) })?;
+    let (mut world, [leader, ..]) = busy_cluster::<3>(1, Options::new(3))?;
     world.run_for_ms(3000);
     let upload = |world: &World, name: &str, numbers: Range<u32>| {
         let objects = numbers.flat_map(|n| pack_content(&n.to_be_bytes(), Mode::File).1);

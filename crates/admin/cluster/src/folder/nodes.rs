@@ -19,7 +19,7 @@ use crate::description::{
 use crate::files::{ignore_not_found, replace_file};
 
 pub(super) const CONFIG: &str = "node.toml";
-/// These two are not in the description, where release 0.2.0 would refuse them.
+/// These two are not in the description, because commands write them and operators do not.
 const LOST_DISKS: &str = "lost-disks.json";
 const GENERATION: &str = "generation";
 const SIGN_IN_KEY: &str = "sign-in.key";

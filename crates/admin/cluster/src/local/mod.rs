@@ -64,7 +64,7 @@ pub fn publish(cluster: &ClusterFolder) -> Result<Value> {
             "command": process::command_line(node)?,
         }))
     };
-    // Programs that were written for release 0.1.0 expect only its roles among the nodes.
+    // Scripts rely on the roles in `nodes`, so the search nodes have a list of their own.
     let (search_nodes, nodes): (Vec<_>, Vec<_>) =
         cluster.nodes().into_iter().partition(|node| node.kind == NodeKind::Search);
     let manifest = json!({

@@ -194,7 +194,7 @@ impl<'a> Batcher<'a> {
         for file in commits.iter().flat_map(|commit| &commit.files) {
             folders.extend(self.ids.place(file.path.clone()).iter().flat_map(RepoPath::parents));
         }
-        let policies = self.client.refusing_policies(&folders).await?.unwrap_or_default();
+        let policies = self.client.refusing_policies(&folders).await?;
         // The files are not packed yet, and only their paths decide which patterns apply.
         let unknown = pack_content(b"", Mode::File).0;
         for commit in commits.iter().filter(|_| !policies.is_empty()) {

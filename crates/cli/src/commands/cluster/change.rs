@@ -66,6 +66,8 @@ pub enum Change {
     /// Remove a search node
     RemoveSearchNode(Node),
     /// Restart every node, one at a time, for example after an upgrade
+    ///
+    /// The order is that of an upgrade: replicas, regional caches, Git gateways, search nodes.
     Restart(ClusterDir),
 }
 

@@ -56,6 +56,11 @@ impl Cluster {
 
     pub fn in_sandbox(sandbox: Sandbox, flags: &str) -> Self {
         sandbox.run(&format!("up --detach --dir cluster --port {} {flags}", sandbox.port(0))).ok();
+        Cluster::running_in(sandbox)
+    }
+
+    /// The cluster that some program has started in the sandbox's folder `cluster`.
+    pub fn running_in(sandbox: Sandbox) -> Self {
         let mut cluster = Cluster { sandbox, land_count: AtomicU64::new(0) };
         let manifest = cluster.manifest();
         cluster.sandbox.set_variable("TRUNKLINE_URL", manifest.url);

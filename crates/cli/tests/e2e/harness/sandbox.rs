@@ -21,6 +21,7 @@ const BLOCK_COUNT: u16 = 300;
 /// clean-up looks for processes.
 pub struct Sandbox {
     root: PathBuf,
+    program: PathBuf,
     variables: Vec<(String, String)>,
     first_port: u16,
     _ports_lock: UnixListener,
@@ -36,12 +37,25 @@ impl Sandbox {
         janitor.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).process_group(0);
         let (first_port, _ports_lock) = reserve_ports();
         let janitor = janitor.spawn().unwrap();
-        let mut sandbox = Sandbox { root, variables: Vec::new(), first_port, _ports_lock, janitor };
+        let mut sandbox = Sandbox {
+            root,
+            program: PathBuf::new(),
+            variables: Vec::new(),
+            first_port,
+            _ports_lock,
+            janitor,
+        };
         sandbox.set_variable("HOME", sandbox.path("home").display());
         sandbox.set_variable("TRUNKLINE_CACHE_DIR", sandbox.path("cache").display());
-        let beside_binary = Path::new(BINARY).parent().unwrap().display();
-        sandbox.set_variable("PATH", format!("{beside_binary}:{}", std::env::var("PATH").unwrap()));
+        sandbox.use_program(Path::new(BINARY));
         sandbox
+    }
+
+    /// Makes this binary the `trunkline` of every later command and script.
+    pub fn use_program(&mut self, program: &Path) {
+        let folder = program.parent().unwrap().display();
+        self.set_variable("PATH", format!("{folder}:{}", std::env::var("PATH").unwrap()));
+        self.program = program.to_owned();
     }
 
     /// The absolute form of a path in the sandbox.
@@ -87,7 +101,7 @@ impl Sandbox {
 
     /// `trunkline` with these arguments, split as a shell would, not yet started.
     pub fn trunkline(&self, arguments: &str) -> Command {
-        let mut command = self.command(BINARY);
+        let mut command = self.command(&self.program);
         command.args(shlex::split(arguments).expect("balanced quotes"));
         command
     }

@@ -98,12 +98,12 @@ fn an_entry_stays_outside_the_queue_while_the_provider_is_down() {
 fn upgraded_with_a_waiting_submit(lifetime: &str) -> Option<(Cluster, Running)> {
     let (sandbox, provider) = sandbox_with_provider(&settings(lifetime))?;
     let flags = "--sign-in sign-in.toml --replicas 1 --caches 1";
-    let cluster = Version::second_release()?.start_cluster_in(sandbox, flags);
+    let old = Version::second_release()?;
+    let mut cluster = old.start_cluster_in(sandbox, flags);
+    old.run_commands(&mut cluster);
     set_names(&cluster, &[("1", "ada"), ("2", "bob")]);
     leave_submits(&cluster, "queue = true", &["one"]);
-    cluster.run("down --dir cluster").ok();
-    let cluster = cluster.start_again("");
-    cluster.wait_for_newest_feature_level();
+    Version::newest().take_over_everything(&mut cluster);
     Some((cluster, provider))
 }
 

@@ -5,6 +5,7 @@ mod git_gateways;
 mod mounts;
 mod other_formats;
 mod path_history;
+mod refusals;
 mod reviews;
 mod rolling;
 mod shelves;

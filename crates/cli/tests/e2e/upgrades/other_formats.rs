@@ -97,7 +97,7 @@ fn a_data_folder_in_another_format_is_refused_and_left_unchanged() {
     ");
     assert_snapshot!(serve_as(900), @"
     [stderr]
-    Error: cannot use the data folder data: a newer version of trunkline wrote it (format 900), and this version reads up to format 6; run the newer version
+    Error: cannot use the data folder data: a newer version of trunkline wrote it (format 900), and this version reads up to format 7; run the newer version
     [exit 1]
     ");
 }
@@ -106,7 +106,7 @@ fn a_data_folder_in_another_format_is_refused_and_left_unchanged() {
 #[test]
 fn a_data_folder_is_marked_with_the_feature_level_as_its_format() {
     let cluster = Cluster::with("--replicas 1 --caches 0");
-    let mark = cluster.path("cluster/replica-1/data/format-6");
+    let mark = cluster.path("cluster/replica-1/data/format-7");
     wait_until("the folder is marked", || mark.exists());
     cluster.restart();
     cluster.land("First", &[("a", "one")]);

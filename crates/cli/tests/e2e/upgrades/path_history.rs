@@ -11,8 +11,9 @@ const LAND_COUNT: usize = 170;
 
 #[test]
 fn the_upgrade_mends_a_hole_from_an_older_copy_of_the_data_folder() {
-    let Some(old) = Version::of_commit("128a5779") else { return };
-    let cluster = old.start_cluster("--caches 1 --git-gateways 0 --search-nodes 0");
+    let Some(old) = Version::second_release() else { return };
+    let mut cluster = old.start_cluster("--caches 1 --git-gateways 0 --search-nodes 0");
+    old.run_commands(&mut cluster);
     let replica = if cluster.leader() == "replica-1" { "replica-2" } else { "replica-1" };
     let data = cluster.node(replica).data_dir.display().to_string();
     let land = |seq: usize| {
@@ -41,7 +42,7 @@ fn the_upgrade_mends_a_hole_from_an_older_copy_of_the_data_folder() {
     land(LAND_COUNT + 1);
     assert!(count_listed(LAND_COUNT + 1) <= LAND_COUNT, "the old release has left no hole");
 
-    cluster.stop(replica, Signal::TERM);
+    old.shell(&cluster, "trunkline down --dir cluster");
     Version::newest().start_node(&cluster, replica);
     assert_eq!(count_listed(LAND_COUNT + 1), LAND_COUNT + 1);
 }

@@ -1,17 +1,20 @@
-//! The oldest supported commit, which the file `oldest-supported` names, against the newest code.
-
-use rustix::process::Signal;
+//! The release that the file `oldest-supported` names, beside the newest code.
 
 use super::version::Version;
+use crate::git_gateway::for_git;
 use crate::harness::{Cluster, Load, wait_until};
 use crate::operations::wait_for_voters;
 use crate::review::Person;
 
-/// Upgrades each replica, and then the caches. Writers and CI jobs run throughout, and
-/// none may fail. `place_of_leader` says when the replica that leads at first is upgraded.
+/// The nodes of a default cluster that come after the replicas, in the order of an upgrade.
+const OTHER_NODES: [&str; 4] = ["cache-1", "cache-2", "git-1", "search-1"];
+
+/// Upgrades one node at a time. Writers and CI jobs run throughout, and none may fail. After each
+/// node the old command, the old node cache and Git must read what the writers have landed.
+/// `place_of_leader` says when the replica that leads at first is upgraded.
 fn upgrade_under_load(place_of_leader: usize) {
     let (Some(old), new) = (Version::oldest(), Version::newest()) else { return };
-    let cluster = old.start_cluster("");
+    let cluster = for_git(old.start_cluster(""));
     let leader = cluster.leader();
     let mut replicas = cluster.names("replica");
     replicas.retain(|name| *name != leader);
@@ -21,15 +24,22 @@ fn upgrade_under_load(place_of_leader: usize) {
         load.wait_for_progress();
         let (seq, files) = load.files();
         old.shell(&cluster, &format!("trunkline checkout old-job --at {seq} load/"));
+        let mut lines = String::new();
         for (path, text) in files {
             assert_eq!(cluster.read(&format!("old-job/{path}")), text, "at {seq}");
+            lines += &format!("{path}:{text}\n");
         }
         old.shell(&cluster, "trunkline release old-job");
+        assert_eq!(old.shell(&cluster, &format!("trunkline grep writer --at {seq}")), lines);
+        let by_git = format!(
+            "rm -rf clone; git clone -q $GIT/trunk.git clone; cd clone
+            git grep writer HEAD~$(($(git rev-list --count HEAD) - {seq})) | cut -d: -f2-"
+        );
+        assert_eq!(old.shell(&cluster, &by_git), lines, "at {seq}");
     };
     cluster.under_load(|load| {
         let upgrade = |name: &str| {
-            cluster.stop(name, Signal::TERM);
-            new.start_node(&cluster, name);
+            new.take_over(&cluster, name);
             check(load);
         };
         upgrade(&replicas[0]);
@@ -42,9 +52,9 @@ fn upgrade_under_load(place_of_leader: usize) {
         old.start_node(&cluster, &replicas[2]);
         wait_for_voters(&cluster, &["replica-1", "replica-2", "replica-3"]);
         upgrade(&replicas[2]);
-        upgrade("cache-1");
-        upgrade("cache-2");
         cluster.wait_for_newest_feature_level();
+        check(load);
+        OTHER_NODES.into_iter().for_each(upgrade);
     });
     cluster.run("verify").ok();
 }
@@ -59,8 +69,57 @@ fn a_cluster_is_upgraded_under_load_with_the_leader_last() {
     upgrade_under_load(2);
 }
 
-fn client_works_with(client: &Version, server: &Version) {
-    let cluster = server.start_cluster("--replicas 1 --caches 1");
+/// Everyday work by the old command and by Git. It ends with three more lands.
+const OLD_WORK: &str = "{
+    trunkline checkout $ROUND; cd $ROUND; echo landed > app/$ROUND; trunkline land -m Land
+    echo reviewed > rules/$ROUND
+    version=$(trunkline draft save -m Draft --json | grep -o '\"d[0-9]*\"' | head -1 | tr -d '\"')
+    trunkline review $version --approve --token $OLGA; trunkline check $version test --pass --at $version
+    trunkline submit; trunkline pull; cd ..
+    git clone -q $GIT/trunk.git:/app.git git-$ROUND; cd git-$ROUND
+    echo pushed >> $ROUND; git commit -qam Push; git push -q; cd ../$ROUND; trunkline pull
+    trunkline token create --name $ROUND --role read; trunkline token revoke $ROUND
+    } >&2; cat app/$ROUND; trunkline cat rules/$ROUND";
+
+#[test]
+fn old_commands_and_git_land_and_review_at_every_step_of_an_upgrade() {
+    let (Some(old), new) = (Version::oldest(), Version::newest()) else { return };
+    let mut cluster = for_git(old.start_cluster(""));
+    let policy = "owners = ['olga']\n[check.test]\nby = 'admin'";
+    cluster.land("Start", &[("app/a", "a\n"), ("rules/POLICY", policy)]);
+    let olga = old.shell(&cluster, "trunkline token create --name olga --role land");
+    cluster.set_variable("OLGA", olga.trim());
+    for name in ["replica-1", "replica-2", "replica-3"].into_iter().chain(OTHER_NODES) {
+        new.take_over(&cluster, name);
+        if name == "replica-3" {
+            cluster.wait_for_newest_feature_level();
+        }
+        let files = old.shell(&cluster, &format!("ROUND=after-{name}; {OLD_WORK}"));
+        assert_eq!(files, "landed\npushed\nreviewed\n", "after {name}");
+    }
+    assert_eq!(new.shell(&cluster, "trunkline head; trunkline verify >&2"), "22\n");
+}
+
+#[test]
+fn cluster_restart_upgrades_the_nodes_in_the_documented_order() {
+    let (Some(old), new) = (Version::oldest(), Version::newest()) else { return };
+    let cluster = old.start_cluster("");
+    cluster.under_load(|_| new.shell(&cluster, "trunkline cluster restart --dir cluster"));
+    let start_time = |name: &str| {
+        let process = format!("/proc/{}", cluster.node(name).pid.unwrap());
+        new.expect_runs(&cluster, name);
+        let stat = std::fs::read_to_string(format!("{process}/stat")).unwrap();
+        stat.split(' ').nth(21).unwrap().parse::<u64>().unwrap()
+    };
+    let order = ["replica-1", "replica-2", "replica-3"].into_iter().chain(OTHER_NODES);
+    assert!(order.map(start_time).is_sorted());
+    cluster.wait_for_newest_feature_level();
+}
+
+#[test]
+fn an_old_client_works_with_new_servers() {
+    let Some(old) = Version::oldest() else { return };
+    let cluster = Cluster::small();
     cluster.land("First", &[("a", "one\n"), ("b", "two\n")]);
     let script = "
         trunkline checkout work >&2; trunkline checkout other >&2
@@ -74,15 +133,7 @@ fn client_works_with(client: &Version, server: &Version) {
         TRUNKLINE_TOKEN=$(trunkline token create --name ci --role read) trunkline head
         trunkline token revoke ci >&2; trunkline cluster status >&2
         trunkline verify >&2";
-    assert_eq!(client.shell(&cluster, script), "two\ntheirs\n400000\none\n3\nexit 3\n3\n");
-    Version::newest().shell(&cluster, "trunkline backup safe");
-    server.shell(&cluster, "trunkline restore safe --dir restored");
-}
-
-#[test]
-fn an_old_client_works_with_new_servers() {
-    let Some(old) = Version::oldest() else { return };
-    client_works_with(&old, &Version::newest());
+    assert_eq!(old.shell(&cluster, script), "two\ntheirs\n400000\none\n3\nexit 3\n3\n");
 }
 
 #[test]
@@ -119,58 +170,16 @@ fn the_old_program_runs_a_folder_that_the_new_one_has_rewritten() {
 }
 
 #[test]
-fn up_adds_a_search_node_to_a_cluster_of_the_first_release() {
-    let (Some(old), new) = (Version::first_release(), Version::newest()) else { return };
-    let cluster = old.start_cluster("--replicas 1 --caches 1 --git-gateways 0 --tls");
-    old.shell(&cluster, "trunkline checkout work; cd work; echo one > a; trunkline land -m First");
-    old.shell(&cluster, "trunkline daemon stop; trunkline down --dir cluster");
-    cluster.configure("cache-1", "memory_bytes", 123_456_789);
-    new.start_node(&cluster, "cache-1");
-    assert_eq!(cluster.run("grep one").ok(), "a:one\n");
-    assert!(cluster.read("cluster/cache-1/node.toml").contains("123456789"));
-}
-
-/// Its lands have no retry id, so a refusal could not stop a late copy of one.
-#[test]
-fn a_command_of_the_first_release_is_told_to_upgrade() {
-    let Some(old) = Version::first_release() else { return };
-    let cluster = Cluster::small();
-    for command in ["head", "checkout work", "log"] {
-        let said = old.shell(&cluster, &format!("! trunkline {command} 2>&1"));
-        assert!(said.contains("upgrade trunkline on the client"), "{command}: {said}");
-    }
-    old.shell(&cluster, "! trunkline backup safe");
-}
-
-#[test]
 fn an_old_cache_refuses_a_token_that_is_revoked_by_its_serial() {
     let (Some(old), new) = (Version::oldest(), Version::newest()) else { return };
     let cluster = old.start_cluster("--replicas 1 --caches 1");
     let [revoked, newer] = [(); 2].map(|()| cluster.created_token("--name ada --role read"));
-    cluster.stop("replica-1", Signal::TERM);
-    new.start_node(&cluster, "replica-1");
+    new.take_over(&cluster, "replica-1");
     cluster.run(&format!("token revoke --serial {}", revoked.1)).ok();
     for node in ["replica-1", "cache-1", "git-1"] {
         wait_until("the node refuses the token", || cluster.read_status(node, &revoked.0) == 401);
         assert_eq!(cluster.read_status(node, &newer.0), 200);
     }
-}
-
-/// A job of release 0.1.0 saved no tombstones.
-#[test]
-fn an_upgraded_backup_job_keeps_the_cleaned_file_in_a_backup_without_tombstones() {
-    let (Some(old), new) = (Version::oldest(), Version::newest()) else { return };
-    let cluster = old.start_cluster("--replicas 1 --caches 1");
-    crate::review::evidence::wait_for_strict_rules(&cluster);
-    let leak = "trunkline checkout work --method plain; cd work; (seq 900000; echo secret) > large
-        trunkline land -m Leak; rm large; trunkline land -m Remove";
-    old.shell(&cluster, leak);
-    cluster.purge("large", 1);
-    cluster.wait_until_erased();
-    let clean = "(cd work; seq 900000 > large; trunkline land -m Clean); trunkline backup safe
-        rm -r safe/tombstones";
-    old.shell(&cluster, clean);
-    new.shell(&cluster, "trunkline backup safe; trunkline restore safe --dir restored");
 }
 
 /// It reads the drafts with the same calls as a backup.
@@ -179,44 +188,10 @@ fn an_old_verify_finds_an_upgraded_cluster_sound() {
     let (Some(old), new) = (Version::oldest(), Version::newest()) else { return };
     let cluster = old.start_cluster("--replicas 1 --caches 0 --git-gateways 0");
     Person::admin(&cluster).save("fix", &[("a", "1")]);
-    cluster.stop("replica-1", Signal::TERM);
-    new.start_node(&cluster, "replica-1");
+    new.take_over(&cluster, "replica-1");
     crate::review::evidence::wait_for_strict_rules(&cluster);
     cluster.land("After", &[("b", "1")]);
     old.shell(&cluster, "trunkline verify");
-}
-
-#[test]
-fn the_restore_of_an_old_jobs_backup_heeds_a_later_revocation() {
-    let (Some(old), new) = (Version::oldest(), Version::newest()) else { return };
-    let cluster = old.start_cluster("--replicas 1 --caches 1");
-    crate::review::evidence::wait_for_strict_rules(&cluster);
-    let version = Person::admin(&cluster).save("fix", &[("a", "1")]);
-    Person::named(&cluster, "olga").vote("fix", &version, "approve");
-    old.shell(&cluster, "trunkline backup safe");
-    new.shell(&cluster, "trunkline cluster restart --dir cluster");
-    old.shell(&cluster, "trunkline token revoke olga");
-    new.shell(&cluster, "trunkline down --dir cluster; mv cluster/blobs blobs");
-    cluster.write("store.toml", "[store]\nfolder = 'blobs'\n");
-    let cluster = crate::backups::destroy_and_restore(cluster, "safe --store store.toml");
-    assert!(Person::admin(&cluster).draft("fix")["reviews"][0].is_null());
-}
-
-#[test]
-fn a_delegated_token_that_was_revoked_before_the_upgrade_backs_no_draft() {
-    let (Some(old), new) = (Version::oldest(), Version::newest()) else { return };
-    let cluster = old.start_cluster("--replicas 1 --caches 1");
-    cluster.land("First", &[("app/POLICY", "approvals = 1")]);
-    let script = "trunkline checkout work; cd work; touch app/a; trunkline draft save -m Fix
-        team=$(trunkline token create --name team --role admin --path app)
-        bot=$(trunkline token create --name bot --role land --path app --token $team)
-        trunkline review d1 --approve --token $bot; trunkline token revoke team/bot";
-    old.shell(&cluster, script);
-    let is_ready = || cluster.run("draft list").ok().contains("ready");
-    assert!(is_ready());
-    cluster.stop("replica-1", Signal::TERM);
-    new.start_node(&cluster, "replica-1");
-    wait_until("the approval is void", || !is_ready());
 }
 
 /// The digest covers the order of a command's writes, so even that order must stay.
@@ -224,8 +199,7 @@ fn a_delegated_token_that_was_revoked_before_the_upgrade_backs_no_draft() {
 fn old_and_new_replicas_agree_on_the_state_after_audited_commands() {
     let (Some(old), new) = (Version::oldest(), Version::newest()) else { return };
     let cluster = old.start_cluster("--caches 1 --git-gateways 0");
-    cluster.stop("replica-3", Signal::TERM);
-    new.start_node(&cluster, "replica-3");
+    new.take_over(&cluster, "replica-3");
     old.shell(
         &cluster,
         "trunkline token create --name ada --role land; trunkline token revoke ada",

@@ -165,13 +165,14 @@ fn a_pull_that_the_first_release_was_killed_in_is_finished(kind: &str) {
     let Some(old) = Version::first_release().filter(|_| needs::programs(&["strace"])) else {
         return;
     };
-    // Only servers of the release in between serve both commands.
-    let Some(servers) = Version::second_release() else { return };
-    let cluster = servers.start_cluster("--replicas 1 --caches 1 --git-gateways 0");
+    // No server serves both commands, so each has a cluster of its own with the same data.
+    let cluster = old.start_cluster("--replicas 1 --caches 1 --git-gateways 0");
     let history =
         "trunkline checkout theirs; cd theirs; seq 9 | tee a b c > gone; trunkline land -m First
         sed -i s/1/uno/ a b c; rm gone; trunkline land -m Theirs";
     old.shell(&cluster, history);
+    old.shell(&cluster, "trunkline daemon stop; trunkline down --dir cluster; cp -a cluster old");
+    let use_old_cluster = "rm -r cluster; cp -a old cluster; trunkline up --detach --dir cluster";
     let mut kill_count = 0;
     // The first pull merges cleanly, and the second conflicts in the lower commit.
     for (line, merged) in [(3, "uno 2 mine"), (1, "mine uno 2 3")] {
@@ -185,7 +186,10 @@ fn a_pull_that_the_first_release_was_killed_in_is_finished(kind: &str) {
                         trunkline pull) >&2 || echo $?
                     cd ..; trunkline daemon stop >&2"
                 );
+                old.shell(&cluster, use_old_cluster);
                 let is_killed = old.shell(&cluster, &killed) == "137\n";
+                old.shell(&cluster, "trunkline down --dir cluster");
+                cluster.restart();
                 let remount = if kind == "mount" { "trunkline mount work" } else { "true" };
                 let finish = format!(
                     "set -e; {remount} >&2; cd work; trunkline pull >&2 || sed -i '/^[<=>]/d' a
@@ -197,6 +201,7 @@ fn a_pull_that_the_first_release_was_killed_in_is_finished(kind: &str) {
                 let expected =
                     format!("{merged} 4 five 6 7 8 nine {others}\n-9 +nine -9 +nine\n2\n");
                 assert_eq!(cluster.shell(&finish).ok(), expected, "{call} {count}");
+                cluster.run("down --dir cluster").ok();
                 if !is_killed {
                     break;
                 }
@@ -217,4 +222,55 @@ fn a_pull_that_the_first_release_was_killed_in_is_finished_in_a_mount() {
     if needs::fuse() {
         a_pull_that_the_first_release_was_killed_in_is_finished("mount");
     }
+}
+
+#[test]
+fn up_adds_a_search_node_to_a_cluster_of_the_first_release() {
+    let (Some(old), new) = (Version::first_release(), Version::newest()) else { return };
+    let cluster = old.start_cluster("--replicas 1 --caches 1 --git-gateways 0 --tls");
+    old.shell(&cluster, "trunkline checkout work; cd work; echo one > a; trunkline land -m First");
+    old.shell(&cluster, "trunkline daemon stop; trunkline down --dir cluster");
+    cluster.configure("cache-1", "memory_bytes", 123_456_789);
+    new.start_node(&cluster, "cache-1");
+    assert_eq!(cluster.run("grep one").ok(), "a:one\n");
+    assert!(cluster.read("cluster/cache-1/node.toml").contains("123456789"));
+}
+
+/// A job of release 0.1.0 saved no tombstones.
+#[test]
+fn an_upgraded_backup_job_keeps_the_cleaned_file_in_a_backup_without_tombstones() {
+    let (Some(old), new) = (Version::second_release(), Version::newest()) else { return };
+    let cluster = old.start_cluster("--replicas 1 --caches 1");
+    let leak = "trunkline checkout work --method plain; cd work; (seq 900000; echo secret) > large
+        trunkline land -m Leak; rm large; trunkline land -m Remove";
+    old.shell(&cluster, leak);
+    old.shell(&cluster, "trunkline purge large --at 1 --reason leak");
+    let status = || old.shell(&cluster, "trunkline purge status || true");
+    wait_until("the purge is done", || status().contains("done"));
+    let clean = "(cd work; seq 900000 > large; trunkline land -m Clean); trunkline backup safe
+        rm -r safe/tombstones; trunkline daemon stop; trunkline down --dir cluster";
+    old.shell(&cluster, clean);
+    cluster.restart();
+    new.shell(&cluster, "trunkline backup safe; trunkline restore safe --dir restored");
+}
+
+/// Below the base level the cluster could not even remove the lost replica.
+#[test]
+fn older_data_opens_and_takes_lands_although_one_replica_is_lost() {
+    let Some(old) = Version::second_release() else { return };
+    let cluster = old.start_cluster("--caches 0 --git-gateways 0 --search-nodes 0");
+    let before = "trunkline checkout work; cd work; echo one > a; trunkline land -m Before
+        cd ..; trunkline daemon stop; trunkline down --dir cluster";
+    old.shell(&cluster, before);
+    let _running =
+        ["replica-1", "replica-2"].map(|name| Version::newest().start_alone(&cluster, name));
+    wait_until("the replicas serve", || cluster.run("head").code() == 0);
+    assert_eq!(cluster.land("After", &[("b", "two")]), 2);
+    cluster.run("token create --name ada --role land").ok();
+    let status: Value =
+        serde_json::from_str(&cluster.run("cluster status --json").stdout()).unwrap();
+    assert_eq!(
+        status["feature_level"], 6,
+        "the lost replica may be of the oldest supported release"
+    );
 }

@@ -3,6 +3,8 @@
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use rustix::process::Signal;
+
 use crate::harness::{Cluster, Running, Sandbox, needs, repository};
 
 /// One version of the `trunkline` binary.
@@ -13,7 +15,7 @@ impl Version {
         Version(env!("CARGO_BIN_EXE_trunkline").into())
     }
 
-    /// `None` if the test must be skipped.
+    /// The oldest release that works beside this one, or `None` if the test must be skipped.
     pub fn oldest() -> Option<Self> {
         Self::build(&[])
     }
@@ -59,7 +61,20 @@ impl Version {
     pub fn start_cluster_in(&self, sandbox: Sandbox, flags: &str) -> Cluster {
         let port = sandbox.port(0);
         self.shell(&sandbox, &format!("trunkline up --detach --dir cluster --port {port} {flags}"));
-        Cluster::in_sandbox(sandbox, "")
+        Cluster::running_in(sandbox)
+    }
+
+    /// Makes this version the `trunkline` of all later commands of the test.
+    pub fn run_commands(&self, cluster: &mut Cluster) {
+        cluster.use_program(&self.0);
+    }
+
+    /// Stops all nodes and the node cache. This version then runs them, and all later commands.
+    pub fn take_over_everything(&self, cluster: &mut Cluster) {
+        cluster.shell("trunkline daemon stop; trunkline down --dir cluster").ok();
+        self.run_commands(cluster);
+        cluster.restart();
+        cluster.wait_for_newest_feature_level();
     }
 
     /// Starts only this node.
@@ -67,9 +82,27 @@ impl Version {
         cluster.start_alone_with(name, self.0.to_str().unwrap())
     }
 
+    /// Starts only this node. Its log is the output of the result.
+    pub(super) fn start_alone_with_log(&self, cluster: &Cluster, name: &str) -> Running {
+        let mut command = cluster.command("sh");
+        command.args(["-c", "exec \"$0\" \"$@\" 2>&1"]).arg(&self.0);
+        Running::start(command.args(&cluster.node(name).command[1..]))
+    }
+
+    /// Stops a node, and starts this version in its place.
+    pub fn take_over(&self, cluster: &Cluster, name: &str) {
+        cluster.stop(name, Signal::TERM);
+        self.start_node(cluster, name);
+    }
+
     /// Starts a node that was stopped, and checks that this version now runs it.
     pub fn start_node(&self, cluster: &Cluster, name: &str) {
         self.shell(cluster, "trunkline up --detach --dir cluster");
+        self.expect_runs(cluster, name);
+    }
+
+    #[track_caller]
+    pub fn expect_runs(&self, cluster: &Cluster, name: &str) {
         let program = std::fs::read_link(format!("/proc/{}/exe", cluster.node(name).pid.unwrap()));
         assert_eq!(program.unwrap(), Path::canonicalize(&self.0).unwrap());
     }

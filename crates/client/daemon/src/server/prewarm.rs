@@ -31,7 +31,7 @@ impl Request<'_> {
         let stopping = || Err(Error::unavailable("the node cache is stopping; try again"));
         let outcome = prewarm.await.unwrap_or_else(stopping);
         let Prewarmed { held_bytes, fetched_bytes, end } = match outcome {
-            // A machine must start all the same, before an upgrade and without regional caches.
+            // A machine must start all the same in a cluster without regional caches.
             Err(error) if error.code == ErrorCode::Unsupported => {
                 return Ok(PrewarmOutcome {
                     held_bytes: 0,

@@ -89,7 +89,7 @@ pub struct RevocationNews {
 #[derive(Debug, Encode, Decode)]
 pub struct ConfirmRevocationsCall(
     #[cbor(n(0), with = "trunkline_model::codec::foreign")] pub std::sync::Arc<crate::Revocations>,
-    // 1 was the feature level whose rules the cache knows.
+    // Field 1 is retired.
 );
 
 impl ConfirmRevocationsCall {
@@ -107,10 +107,12 @@ pub struct TombstonesCall;
 #[derive(Debug, Encode, Decode)]
 pub struct ReportErasedCall(#[n(0)] pub Vec<ContentId>);
 
-/// Asks for every land from this number on, without end. The flag is always set, because a node of
-/// 0.2.0 otherwise widens the revocation of one token to all older tokens of its name.
+/// Asks for every land from this number on, without end.
 #[derive(Debug, Encode, Decode)]
-pub struct FeedCall(#[n(0)] pub Seq, #[n(1)] pub Option<bool>);
+pub struct FeedCall(
+    #[n(0)] pub Seq,
+    // Field 1 is retired.
+);
 
 /// Asks which of these blobs a writer must send, because the replicas do not have them.
 #[derive(Debug, Encode, Decode)]
@@ -126,7 +128,7 @@ pub struct DraftVersionCall {
     /// The version.
     #[n(0)]
     pub number: VersionNumber,
-    // Field 1 was used by release 0.1.0.
+    // Field 1 is retired.
 }
 
 /// Asks for the changes of one version whose paths sort after this path.
@@ -155,9 +157,7 @@ pub struct DraftEventsCall {
     /// The number of the first event.
     #[n(0)]
     pub from: Option<EventNumber>,
-    /// Always set, because a node of 0.2.0 refuses the call without it.
-    #[n(1)]
-    pub knows_voided_and_renewed: Option<bool>,
+    // Field 1 is retired.
 }
 
 /// Asks for those policies of these folders that may refuse contents.

@@ -181,8 +181,7 @@ pub fn samples() -> Vec<Sample> {
         message("BlameRequest", BlameRequest { at: Seq(1), path: path() }),
         message("ChangesCall", ChangesCall(Seq(1), path())),
         message("ChangesReply", Page { items: changes.to_vec(), next: Some(path()) }),
-        message("FeedCall", FeedCall(Seq(1), None)),
-        message("FeedCall of a caller that knows serials", FeedCall(Seq(1), Some(true))),
+        message("FeedCall", FeedCall(Seq(1))),
         message("SignInRequest::Exchange", SignInRequest::Exchange("t".into())),
         message("SignInReply::Session", SignInReply::Session(session)),
         message("AdminRequest::RevokeSerial", AdminRequest::RevokeSerial(2, None)),
@@ -567,14 +566,7 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
             "ObjectsCall to verify a week",
             ObjectsCall(Vec::new(), ObjectRequester::VerifierOfWeek(3)),
         ),
-        message(
-            "DraftEventsCall",
-            DraftEventsCall { from: Some(1), knows_voided_and_renewed: None },
-        ),
-        message(
-            "DraftEventsCall with voided votes",
-            DraftEventsCall { from: Some(1), knows_voided_and_renewed: Some(true) },
-        ),
+        message("DraftEventsCall", DraftEventsCall { from: Some(1) }),
         message("DraftPage", DraftPage { drafts: vec![summary], next: Some(number) }),
         message("DraftQuery", query),
         message(

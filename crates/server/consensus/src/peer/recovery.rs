@@ -38,14 +38,14 @@ pub(crate) struct Report {
     pub membership: Membership,
     #[n(5)]
     pub has_leader: bool,
-    // Field 6 was used by release 0.1.0.
+    // Field 6 is retired.
     /// Set if the disk has stored a record with the witness.
     #[n(7)]
     pub has_recorded: Option<bool>,
     /// See [`Config::lost_disks`](crate::Config::lost_disks).
     #[n(8)]
     pub lost_disks: Option<Vec<ReplicaId>>,
-    /// See [`Config::generation`](crate::Config::generation). Release 0.2.0 does not tell it.
+    /// See [`Config::generation`](crate::Config::generation).
     #[n(9)]
     pub generation: Option<u64>,
 }

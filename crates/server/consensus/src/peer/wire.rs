@@ -19,10 +19,8 @@ use crate::types::{Entry, LogId, ReplicaId, Types, Vote};
 use crate::{Digest, Error, Member, Software};
 
 /// The oldest version that a peer may have, and this replica's own. Peers connect if their ranges
-/// overlap. Version 1 had a positional encoding.
-pub(crate) const VERSIONS: RangeInclusive<u32> = 2..=TICKETS_VERSION;
-/// From this version on, a replica voids the tickets when it passes the guard by a survey.
-pub(crate) const TICKETS_VERSION: u32 = 3;
+/// overlap.
+pub(crate) const VERSIONS: RangeInclusive<u32> = 3..=3;
 
 /// The first frame of a connection. It is answered with a [`Welcome`].
 #[derive(Encode, Decode)]
@@ -77,7 +75,7 @@ pub(crate) enum Purpose {
         #[cbor(n(1), with = "mirror")]
         vote: Vote,
     },
-    /// Fetches a snapshot from a replica that waits behind the guard. Release 0.2.0 refuses it.
+    /// Fetches a snapshot from a replica that waits behind the guard.
     #[n(2)]
     BorrowSnapshot,
 }
@@ -96,7 +94,7 @@ pub(crate) enum Request {
     Leader(#[n(0)] LeaderRequest),
     #[n(2)]
     Report,
-    // Variants 3 and 4 were used by release 0.1.0.
+    // Variants 3 and 4 are retired.
     /// Which version the replica runs. It answers whatever state its disk is in.
     #[n(5)]
     Software,
@@ -127,10 +125,10 @@ pub(crate) enum Request {
         #[cbor(n(0), with = "mirror")]
         after: LogId,
     },
-    /// Has the replica try a leader's work. Release 0.2.0 refuses it.
+    /// Has the replica try a leader's work.
     #[n(10)]
     Ability,
-    /// Like [`Request::HoldTicket`], during an election. Release 0.2.0 refuses it.
+    /// Like [`Request::HoldTicket`], during an election.
     #[n(11)]
     HoldTicketWithoutLeader {
         #[n(0)]
@@ -140,7 +138,6 @@ pub(crate) enum Request {
         #[n(2)]
         epoch: super::recovery::Epoch,
     },
-    /// Release 0.2.0 refuses it.
     #[n(12)]
     StandingTicket {
         #[n(0)]
@@ -148,7 +145,7 @@ pub(crate) enum Request {
         #[n(1)]
         request: StandingRequest,
     },
-    /// Tests the network. Release 0.2.0 refuses it.
+    /// Tests the network.
     #[n(13)]
     Probe {
         #[n(0)]
@@ -182,7 +179,7 @@ pub(crate) enum RaftRequest {
     Ping {
         #[n(0)]
         term: u64,
-        /// How far the leader has applied the log. Release 0.2.0 does not tell it.
+        /// How far the leader has applied the log.
         #[cbor(n(1), with = "mirror")]
         applied: Option<LogId>,
     },
@@ -273,7 +270,7 @@ pub(crate) enum Response {
         term: u64,
         #[cbor(n(1), with = "mirror")]
         entries: Vec<Entry>,
-        /// How far the lender's snapshot would reach. Release 0.2.0 lends none.
+        /// How far the lender's snapshot would reach.
         #[cbor(n(2), with = "mirror")]
         applied: Option<LogId>,
     },

@@ -187,8 +187,7 @@ impl Session {
                 return None;
             }
             let ability = match ask(Request::Ability).await {
-                // Release 0.2.0 cannot tell.
-                Ok(Response::Ability(Ability::Full)) | Err(Error::Refused(_)) => return Some(id),
+                Ok(Response::Ability(Ability::Full)) => return Some(id),
                 Ok(Response::Ability(ability)) if ability > Ability::Disconnected => ability,
                 _ => return None,
             };

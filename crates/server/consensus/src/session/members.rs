@@ -103,8 +103,8 @@ impl Session {
     }
 
     /// A machine that was replaced may boot again, and must not oust its successor. Its id cannot be
-    /// banned, because a member's disk may be rolled back to an earlier id. Where the generations do not
-    /// tell which machine is the successor, one that `is_returning` with a state gives way.
+    /// banned, because a member's disk may be rolled back to an earlier id. So only a later
+    /// generation takes the place of a running replica.
     async fn expect_no_running_successor(
         &self,
         node: &Node,
@@ -129,8 +129,7 @@ impl Session {
             } else {
                 continue;
             };
-            let theirs = theirs.unwrap_or(generation);
-            if theirs > generation || theirs == generation && is_returning {
+            if theirs.is_none_or(|theirs| theirs >= generation) {
                 let awaited = format!("the replica at {address} to stop, which is {name:?} now");
                 return Err(Error::Refused(awaited));
             }

@@ -552,8 +552,7 @@ pub(super) async fn watch_drafts(
     Ok(watch::event_stream(&repo, repo.while_authorized(batches.try_flatten().boxed())))
 }
 
-/// The last event that a watcher has seen, if it is reconnecting. Release 0.1.0 may have given the
-/// number a suffix.
+/// The last event that a watcher has seen, if it is reconnecting.
 fn last_event(headers: &HeaderMap) -> Result<Option<EventNumber>> {
-    watch::last_event_id(headers, |id| id.split('-').next()?.parse().ok())
+    watch::last_event_id(headers, |id| id.parse().ok())
 }

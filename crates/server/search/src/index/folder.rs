@@ -29,7 +29,7 @@ struct Catalog {
     runs: Vec<(Snapshot, Vec<u64>)>,
     #[n(1)]
     snapshots: Vec<Snapshot>,
-    /// Release 0.2.0 did not record it.
+    /// The trunk that the index was made from. An index that names none counts as another trunk's.
     #[n(2)]
     trunk: Option<TrunkId>,
     #[n(3)]

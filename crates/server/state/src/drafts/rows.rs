@@ -18,7 +18,7 @@ use crate::{DraftReceipt, KeyRange, Reporters, Table, Tables, TokenId, WaitingSu
 /// The first byte of the key of every row about drafts.
 pub const DRAFT_KEY_PREFIX: u8 = b'd';
 
-/// A restore by release 0.2.0 would take a voided result on a candidate for one on the draft.
+/// From this level on, a voided result on a candidate is recorded too.
 const VOIDED_CANDIDATE_RESULTS_FEATURE_LEVEL: u32 = 6;
 
 // The second byte of a key.

@@ -100,7 +100,7 @@ async fn call_the_roll(node: &Node) -> Option<Pledge> {
     for (voter, answer) in voters.into_iter().zip(answers) {
         match answer {
             Ok(Ok(_)) => holders.push(voter),
-            // Release 0.2.0 can hold no ticket, and is not absent either.
+            // A voter that refuses the call holds no ticket, and is not absent either.
             Ok(Err(crate::Error::Refused(_))) => return None,
             _ => absent.push(voter.0),
         }
