@@ -31,7 +31,7 @@ pub fn run(context: &Context, Args { dir, at }: Args) -> Result {
     let host = NodeHost::new(context);
     let (seq, fetched_bytes) =
         host.mount(&std::path::absolute(&dir)?, at.without_names(context)?)?;
-    host.warn_of_stray_files();
+    host.warn_of_mount();
     is_new.then(|| crate::daemon::apply_umask(&dir)).transpose().map_err(lost_if_io_failed)?;
     // A mount that is only brought back must not wait for the cluster.
     if is_new {

@@ -54,7 +54,7 @@ fn mark_released(context: &Context, folder: &Path) -> Result {
         other => other?.layout,
     };
     let current = CurrentWorkingCopy::at(context, folder)?;
-    if let Some(report) = current.host.stray_files_report() {
+    if let Some(report) = current.host.mount_report() {
         return Err(CommandError::failed(report).hint("`trunkline release --force` deletes them"));
     }
     if layout == Layout::Checkout {

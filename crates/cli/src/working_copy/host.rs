@@ -51,8 +51,8 @@ pub struct NodeHost<'a> {
     daemon: Mutex<Option<DaemonClient>>,
     client: OnceLock<Client>,
     bar: Mutex<Option<ProgressBar>>,
-    /// What programs had saved beneath the mount when it was started or brought back.
-    stray_names: OnceLock<Vec<String>>,
+    /// What the mount had to report when it was started or brought back.
+    mount_report: OnceLock<String>,
     /// Set once an optional fetch has taken too long, so that the command waits for no other.
     is_cluster_silent: AtomicBool,
     /// Whether a land also sends the contents that the cluster believes it has.
@@ -72,7 +72,7 @@ impl<'a> NodeHost<'a> {
             daemon,
             client,
             bar,
-            stray_names: OnceLock::new(),
+            mount_report: OnceLock::new(),
             is_cluster_silent: AtomicBool::new(false),
             uploads_all: false,
         }
@@ -126,27 +126,28 @@ impl<'a> NodeHost<'a> {
         let call =
             |resources| calls::StartMount { root: root.clone(), at, may_create, resources, draft };
         let mounted = self.ask_daemon(|daemon| daemon.call_with_resources(call));
-        if let Ok(calls::Mounted { stray_names: Some(names), .. }) = &mounted {
-            self.stray_names.get_or_init(|| names.clone());
+        if let Ok(mounted) = &mounted {
+            let reports = [
+                mounted.stray_names.as_deref().map(stray_files_report),
+                mounted.lost_writes.as_deref().map(lost_writes_report),
+            ];
+            if let Some(report) =
+                reports.into_iter().flatten().reduce(|all, it| all + ". Also, " + &it)
+            {
+                self.mount_report.get_or_init(|| report);
+            }
         }
         mounted
     }
 
-    /// Names the files that programs have saved beneath the mount, if there are any, and says how to
-    /// get them.
-    pub fn stray_files_report(&self) -> Option<String> {
-        let names = self.stray_names.get()?;
-        let shown = harmless(&names[..names.len().min(NOTED_PATHS_MAX)].join(", ")).into_owned();
-        let more = if names.len() > NOTED_PATHS_MAX { ", and more" } else { "" };
-        Some(format!(
-            "these files were saved beneath the mount, and are no part of the working copy: \
-             {shown}{more}. Run `trunkline daemon stop` to uncover them, and move them elsewhere"
-        ))
+    /// Names the work in a mount that is no part of the working copy, if there is any, and says what to do.
+    pub fn mount_report(&self) -> Option<&String> {
+        self.mount_report.get()
     }
 
-    /// Prints [`Self::stray_files_report`] as a warning.
-    pub fn warn_of_stray_files(&self) {
-        if let Some(report) = self.stray_files_report() {
+    /// Prints [`Self::mount_report`] as a warning.
+    pub fn warn_of_mount(&self) {
+        if let Some(report) = self.mount_report() {
             self.context.ui.note(format_args!("warning: {report}."));
         }
     }
@@ -451,4 +452,25 @@ impl WorkingCopyHost for NodeHost<'_> {
             *slot = None;
         }
     }
+}
+
+fn stray_files_report(names: &[String]) -> String {
+    format!(
+        "these files were saved beneath the mount, and are no part of the working copy: \
+         {}. Run `trunkline daemon stop` to uncover them, and move them elsewhere",
+        some_of(names)
+    )
+}
+
+fn lost_writes_report(notes: &[String]) -> String {
+    format!(
+        "the mount may have lost changes that a program made through a memory map. Check the files \
+         that these notes in `.trunkline` name, and then delete the notes: {}",
+        some_of(notes)
+    )
+}
+
+fn some_of(names: &[String]) -> String {
+    let more = if names.len() > NOTED_PATHS_MAX { ", and more" } else { "" };
+    format!("{}{more}", harmless(&names[..names.len().min(NOTED_PATHS_MAX)].join(", ")))
 }

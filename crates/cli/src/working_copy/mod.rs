@@ -93,7 +93,7 @@ impl<'a> CurrentWorkingCopy<'a> {
         // afterwards, so that entering the folder again leads into the mount.
         let uncovered = check_not_covered();
         let current = CurrentWorkingCopy::at(context, root);
-        current.iter().for_each(|current| current.host.warn_of_stray_files());
+        current.iter().for_each(|current| current.host.warn_of_mount());
         uncovered.and(current)
     }
 

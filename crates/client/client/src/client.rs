@@ -319,6 +319,11 @@ impl Client {
         self.nodes.iter().all(|node| node.health() == crate::node::Health::Down)
     }
 
+    /// Whether downloads keep arriving from any node, for this client or one that shares its connections.
+    pub fn is_receiving(&self) -> bool {
+        self.shared.by_url.lock().values().any(|node| node.is_delivering())
+    }
+
     pub(crate) fn retry_policy(&self) -> RetryPolicy {
         self.retry_policy.unwrap_or(RetryPolicy::For(DEADLINE))
     }

@@ -99,7 +99,7 @@ calls! {
     35: FindLandedInMount => LandedFiles;
     36: PinInMount => Done;
     37: SetBypass => Done;
-    38: CheckMountLayout => Done;
+    // 38 was `CheckMountLayout`.
 }
 
 messages! {
@@ -325,9 +325,9 @@ messages! {
         #[n(1)] fetched_bytes: u64,
         /// What programs have saved in the folder beneath the mount. It is `None` rather than empty.
         #[n(2)] stray_names: Option<Vec<String>>,
+        /// The notes in `.trunkline` of writes through memory maps that may have been lost.
+        #[n(3)] lost_writes: Option<Vec<String>>,
     }
-    /// Fails only in a daemon that is too old to find a mount's work in its private folder.
-    CheckMountLayout {}
     /// Unmounts a mount that is being released, whether its daemon is this one or has died.
     StopMount {
         /// The mount's real path.

@@ -8,7 +8,6 @@
 
 use std::io;
 
-use fuser::Notifier;
 use minicbor::{Decode, Encode};
 use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, openat2};
 use rustix::io::Errno;
@@ -41,7 +40,6 @@ pub(crate) fn fence_saved_folders(tree: &mut MergedTree) {
 /// The bypassed folders of one mount. Every method blocks, and may wait for the mount itself.
 pub(crate) struct Bypasses<'a> {
     pub server: &'a MountServer,
-    pub notifier: &'a Notifier,
 }
 
 impl Bypasses<'_> {
@@ -121,9 +119,7 @@ impl Bypasses<'_> {
         tree.inodes.unlink(parent, name).map(|number| tree.bypassed.remove(&number));
         // The kernel waits for operations in the parent folder, which need the tree's lock.
         drop(tree);
-        if let Err(cause) = self.notifier.inval_entry(parent, name) {
-            tracing::warn!(%cause, "the kernel refused to forget a bypassed folder");
-        }
+        self.server.invalidate_name(parent, name);
     }
 
     /// The folders' whiteouts are made durable before the list is.

@@ -58,7 +58,7 @@ impl CoveredFolder {
         let serving_lock = File::options().append(true).create(true).open(path)?;
         // A server that was killed or unmounted just now takes a moment to close its files.
         let deadline = Instant::now() + SERVER_END_WAIT;
-        while !try_lock(&serving_lock)? || migration::is_served_by_older_version(root) {
+        while !try_lock(&serving_lock)? {
             if Instant::now() >= deadline {
                 return Err(Error::MountedElsewhere(root.to_owned()));
             }

@@ -31,6 +31,9 @@ pub enum Error {
     /// The local work in this folder could not be moved into the private folder.
     #[error("cannot move the files in {} to {MOUNT_UPPER}: {}", .0.display(), .1)]
     CannotMove(PathBuf, io::Error),
+    /// The upper layer cannot take the pages that a program has changed in this file.
+    #[error("a change through a memory map is kept, but cannot be saved to {} yet: {}", .0.display(), .1)]
+    UnsavedPages(PathBuf, Box<Error>),
     /// The folder beneath the mount could not be read or written.
     #[error("cannot use the mount's folder: {0}")]
     Io(#[from] io::Error),
@@ -43,6 +46,17 @@ pub enum Error {
 }
 
 impl Error {
+    /// The same failure of a fetch or of the disk, for another request that has waited for it.
+    pub(crate) fn duplicate(&self) -> Error {
+        match self {
+            Error::Trunk(cause) => cause.clone().into(),
+            Error::Io(cause) if let Some(code) = cause.raw_os_error() => {
+                io::Error::from_raw_os_error(code).into()
+            }
+            other => io::Error::other(other.to_string()).into(),
+        }
+    }
+
     /// The error that a program in the mount gets.
     pub(crate) fn errno(self) -> Errno {
         match self {

@@ -23,10 +23,10 @@ use rustix::fs::FileType;
 use trunkline_working_copy::SYNC_ATTRIBUTE;
 
 use crate::limits::{BACKGROUND_REQUESTS_MAX, NAME_BYTES_MAX, WRITE_BYTES_MAX};
-use crate::loopback;
 use crate::server::MountServer;
 use crate::tree::{NewEntry, fuse_kind};
 use crate::watch_events::{NameChange, Replay, STAND_IN_INODE};
+use crate::{loopback, mapped_writes};
 
 /// Nothing expires, because a move of the base invalidates what it changes.
 const CACHE_TIME: &Duration = &Duration::from_secs(1 << 30);
@@ -113,6 +113,18 @@ impl FuseAdapter {
             Err(cause) => reply.error(cause.into()),
         }
     }
+
+    /// Shows a folder's own inode again, since its watchers hang on that. The answer expires at once.
+    fn look_up_deleted_folder(&self, number: INodeNo, reply: ReplyEntry) {
+        let mut tree = self.server.tree.lock();
+        match tree.attributes(number) {
+            Ok(attributes) => {
+                tree.inodes.count_lookup(number);
+                reply.entry_with_ttls(CACHE_TIME, &Duration::ZERO, &attributes, GENERATION);
+            }
+            Err(cause) => reply.error(cause.into()),
+        }
+    }
 }
 
 impl Filesystem for FuseAdapter {
@@ -136,7 +148,9 @@ impl Filesystem for FuseAdapter {
 
     fn lookup(&self, request: &Request, folder: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let is_loopback = loopback::has_sent(request);
-        if is_loopback && let Some(change) = self.replay.change_of(folder, name) {
+        if is_loopback && let Some(deleted) = self.replay.deleted_folder(folder, name) {
+            return self.look_up_deleted_folder(deleted, reply);
+        } else if is_loopback && let Some(change) = self.replay.change_of(folder, name) {
             return self.look_up_before_change(folder, change, reply);
         }
         let (name, replay) = (name.to_owned(), self.replay.clone());
@@ -358,10 +372,10 @@ impl Filesystem for FuseAdapter {
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
-        if flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
-            self.server.tree.lock().written_back.insert(number);
+        match flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            true => mapped_writes::receive(&self.server, number, offset, data, reply),
+            false => self.server.write(number, offset, data, reply),
         }
-        self.server.write(number, offset, data, reply);
     }
 
     fn fallocate(
@@ -387,9 +401,15 @@ impl Filesystem for FuseAdapter {
 
     fn fsync(&self, _: &Request, number: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
         let server = self.server.clone();
-        self.server
-            .runtime
-            .spawn_blocking(move || reply_done(reply, server.sync(number).map_err(Errno::from)));
+        self.server.serve(
+            reply,
+            move |tree, fetched, _| tree.save_held(fetched, number),
+            move |reply, saved| {
+                server.runtime.clone().spawn_blocking(move || {
+                    reply_done(reply, saved.and_then(|()| Ok(server.sync(number)?)));
+                });
+            },
+        );
     }
 
     fn fsyncdir(

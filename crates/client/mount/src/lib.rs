@@ -22,11 +22,13 @@
 //! | `bypass` | Build folders that go around FUSE |
 //! | `purged` | Taking purged files out of the kernel's cache |
 //! | `fuse` | The kernel's requests |
-//! | `watch_events`, `mapped_writes`, `loopback` | System calls that this process makes on its own mounts |
+//! | `mapped_writes`, `maps`, `page_log`, `lost_writes` | Keeping what programs write through memory maps |
+//! | `watch_events`, `loopback` | System calls that this process makes on its own mounts |
 //! | `server` | Running an operation, and fetching what it lacks |
 //! | `tree` | The two layers as one tree, without the kernel or the network |
 //! | `covered`, `migration` | The folder beneath the mount, and its older layout |
 //! | `upper`, `source` | The two layers' storage |
+//! | `progress` | How long a fetch may take |
 
 mod busy_poll;
 mod bypass;
@@ -37,10 +39,14 @@ mod fuse;
 mod keyed_mutex;
 mod limits;
 mod loopback;
+mod lost_writes;
 mod mapped_writes;
+mod maps;
 mod migration;
 mod mount;
 mod mount_point;
+mod page_log;
+mod progress;
 mod purged;
 mod saved_base;
 mod server;

@@ -8,6 +8,8 @@ pub const NAME_BYTES_MAX: usize = 255;
 pub const WRITE_BYTES_MAX: u32 = 1 << 20;
 /// The block size that `stat` reports. Programs write in pieces of this size, each one request.
 pub const IO_BYTES: u32 = 128 << 10;
+/// Files of the base take whole blocks of this size, as they will after a copy-up. A folder takes one.
+pub const BLOCK_BYTES: u64 = 4096;
 /// How many of the kernel's read-ahead requests may wait for the network at once.
 /// Beyond three quarters of this, the kernel puts off writing back memory maps.
 pub const BACKGROUND_REQUESTS_MAX: u16 = 1024;
@@ -15,6 +17,10 @@ pub const BACKGROUND_REQUESTS_MAX: u16 = 1024;
 pub const WAITING_READS_MAX: usize = BACKGROUND_REQUESTS_MAX as usize / 2;
 /// How often a command asks for more pages of memory maps, while programs keep changing new files.
 pub const WRITE_BACK_ROUNDS_MAX: usize = 100;
+/// The memory for pages of memory maps that a full disk has refused. Further pages are reported as lost.
+pub const HELD_MEMORY_BYTES_MAX: usize = 256 << 20;
+/// A journal is rewritten once it is twice as large as needed, plus this. Each rewrite waits for the disk.
+pub const JOURNAL_SLACK_BYTES: u64 = 1 << 20;
 /// How many upper files one mount keeps open. Any other is opened again when it is used.
 pub const OPEN_FILES_MAX: usize = 128;
 /// With more unsynced folders than this, syncing the whole file system is likely to be quicker.
@@ -29,8 +35,12 @@ pub const SERVER_END_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The times that the kernel gives to files lag behind the system's clock by at most this much.
 pub const FILE_CLOCK_LAG_MAX: Duration = Duration::from_millis(20);
 
-/// A program that waits for a cache miss gets an I/O error after this long.
-pub const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
+/// A fetch fails once every node has been out of reach for this long, and no data has arrived.
+pub const OUTAGE_WAIT: Duration = Duration::from_secs(10);
+/// How often a waiting fetch looks for signs of progress.
+pub const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// How often a fetch is started on a link that keeps delivering other data. Each attempt waits for minutes.
+pub const FETCH_ATTEMPTS_MAX: usize = 20;
 /// The memory for decoded tree nodes, which all mounts and checkouts of a machine share. It holds the
 /// folders of about a million files.
 pub const TREE_CACHE_BYTES: u64 = 128 << 20;
@@ -65,3 +75,5 @@ pub const LOOPBACK_JOBS_MAX: usize = 8192;
 pub const REFRESH_DELAY: Duration = Duration::from_millis(5);
 /// How long a move of the base waits for its inotify events. The rest follow in the background.
 pub const WATCH_EVENTS_WAIT: Duration = Duration::from_millis(250);
+/// How long a deleted folder stays in the kernel's cache, for the events of the files that were in it.
+pub const DELETED_FOLDER_WAIT: Duration = Duration::from_secs(10);

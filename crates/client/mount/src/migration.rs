@@ -15,7 +15,7 @@
 use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
@@ -27,31 +27,11 @@ use trunkline_durable::{replace, sync, write};
 use trunkline_working_copy::{MOUNT_UPPER, STATE_FOLDER, has_signpost, signpost};
 
 use crate::error::{Error, Result};
-use crate::upper::{PRIVATE_FOLDER, WHITEOUT_JOURNAL};
+use crate::upper::PRIVATE_FOLDER;
 
 const MARKER: &str = "moving";
 const GIT_RULES: &str = ".gitignore";
 const STATE_FILE: &str = "state";
-/// The command of `fcntl` that chooses the signal for a broken lease. The crate `libc` lacks it.
-const F_SETSIG: libc::c_int = 10;
-
-/// Whether a node cache of release 0.1.0 serves the folder, perhaps in another container.
-///
-/// Such a server takes no lock, but it keeps its whiteout journal open for writing. The kernel grants
-/// no lease on a file that is open for writing.
-#[expect(unsafe_code, reason = "rustix does not wrap leases")]
-pub(crate) fn is_served_by_older_version(root: &Path) -> bool {
-    let Ok(journal) = File::open(root.join(PRIVATE_FOLDER).join(WHITEOUT_JOURNAL)) else {
-        return false;
-    };
-    // SAFETY: these calls take no memory. The lease ends when `journal` is closed. Should a program
-    // break it before then, the signal is one that ends no process.
-    let is_refused = unsafe {
-        libc::fcntl(journal.as_raw_fd(), F_SETSIG, libc::SIGURG) == 0
-            && libc::fcntl(journal.as_raw_fd(), libc::F_SETLEASE, libc::F_RDLCK) != 0
-    };
-    is_refused && io::Error::last_os_error().kind() == ErrorKind::WouldBlock
-}
 
 /// Does what is left of the move. The caller holds `lock_file`, which stays in the state folder.
 pub(crate) fn finish(root: &Path, lock_file: &str) -> Result<()> {

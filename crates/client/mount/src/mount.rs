@@ -12,7 +12,7 @@ use trunkline_model::{
     ChangesetId, FileChange, FileEntry, Layer, RepoPath, Selection, Seq, TrunkId, View,
 };
 use trunkline_protocol::ErrorCode;
-use trunkline_working_copy::Mounted;
+use trunkline_working_copy::{Mounted, STATE_FOLDER};
 
 use crate::busy_poll::BusyPoll;
 use crate::bypass::{Bypasses, fence_saved_folders};
@@ -23,10 +23,10 @@ use crate::limits::WATCH_EVENTS_WAIT;
 use crate::mount_point::{NAME, detach, device_at, is_mounted};
 use crate::server::{MountServer, check_expiry_periodically, check_token_periodically};
 use crate::source::TrunkSource;
-use crate::tree::{BaseMove, MergedTree, disk_path};
+use crate::tree::{BaseMove, StaleName, disk_path};
 use crate::upper::UpperLayer;
 use crate::watch_events::Replay;
-use crate::{mapped_writes, purged, saved_base};
+use crate::{lost_writes, mapped_writes, purged, saved_base};
 
 /// A working copy that this process serves. It needs a runtime with several threads.
 pub struct Mount {
@@ -51,8 +51,7 @@ impl Mount {
         let origin = trunkline_working_copy::origin(root)?;
         check_trunk(origin.trunk, &source)?;
         let (upper, draft) = (UpperLayer::open(&covered.upper())?, origin.draft);
-        let (base, times) = saved_base::load(&upper, &source, &origin, view).await?;
-        let tree = MergedTree::new(upper, Arc::new(base), times)?;
+        let tree = saved_base::open_tree(&upper, &source, &origin, view).await?;
         let server = Arc::new(MountServer::new(root.to_owned(), covered, tree, source));
 
         fence_saved_folders(&mut server.tree.lock());
@@ -71,9 +70,10 @@ impl Mount {
         let mut session = session.map_err(Error::NoFuse)?;
         *server.busy_poll.lock() = Some(BusyPoll::new(session.as_fd().try_clone_to_owned()?));
         let (notifier, unmounter) = (session.notifier(), session.unmount_callable().into());
+        server.notifier.get_or_init(|| notifier.clone());
         std::thread::Builder::new().name("mount".to_owned()).spawn(move || session.run())?;
         tokio::spawn(check_token_periodically(Arc::downgrade(&server)));
-        tokio::spawn(purged::keep_forgetting(Arc::downgrade(&server), notifier.clone()));
+        tokio::spawn(purged::keep_forgetting(Arc::downgrade(&server)));
         if let Some(draft) = draft {
             tokio::spawn(check_expiry_periodically(Arc::downgrade(&server), draft));
         }
@@ -114,9 +114,33 @@ impl Mount {
         self.server.covered.stray_names()
     }
 
-    /// Makes the kernel send all that programs have written through memory maps, and waits for it.
-    pub fn write_back_maps(&self) -> Result<()> {
-        block_in_place(|| mapped_writes::write_back(&self.server))
+    /// Makes the kernel send all that programs have written through memory maps, and saves it.
+    pub async fn save_maps(&self) -> Result<()> {
+        block_in_place(|| mapped_writes::write_back(&self.server))?;
+        mapped_writes::save_held(&self.server).await
+    }
+
+    /// The notes in the state folder that stand for writes through memory maps that may have been lost.
+    pub fn lost_writes(&self) -> io::Result<Vec<String>> {
+        let names = lost_writes::list(&self.server.upper.path())?;
+        // They are made without a request of the kernel, and the user must be able to delete them.
+        let folder = self.server.tree.lock().inodes.at(Path::new(STATE_FOLDER));
+        for (folder, name) in folder.iter().flat_map(|it| names.iter().map(move |name| (*it, name)))
+        {
+            block_in_place(|| self.server.invalidate_name(folder, name.as_ref()));
+        }
+        Ok(names)
+    }
+
+    /// Keeps what programs have written through memory maps, and ends those maps. Call this before
+    /// [`Self::stop`], unless the working copy is being removed. This blocks.
+    pub fn end_maps(&self) {
+        let Some(device) = self.device.as_ref().filter(|_| !self.is_stopped()) else { return };
+        // This reaches the programs of other containers too, but only while the path leads here.
+        if device_at(&self.server.root()).is_ok_and(|it| it == self.device) {
+            let _ = mapped_writes::write_back(&self.server);
+        }
+        mapped_writes::end_maps(&self.server, device);
     }
 
     /// Whether a command has marked the working copy as released. This does not enter the mount.
@@ -196,13 +220,27 @@ impl Mount {
         block_in_place(|| self.bypasses().end_where_files_come(changes))?;
         block_in_place(|| self.write_back_mapped_pages(changes));
         let (source, old_view) = (self.server.source(), self.view());
-        let view = Arc::new(source.client.view(seq).await?);
+        let view = Arc::new(source.view(seq.into()).await?);
         saved_base::prepare(&source, &view, id).await?;
+        match self
+            .server
+            .run(|tree, fetched| tree.require_shown_nodes(fetched, &view, changes))
+            .await
+        {
+            // The move itself can do without the old base, which may have expired.
+            Err(Error::Trunk(cause)) if !cause.is_retryable() => {}
+            other => other?,
+        }
         block_in_place(|| saved_base::note_shown(&self.server.upper, id))?;
         let pending = self.replay.expect_events();
         let mut moved =
             self.server.run(|tree, fetched| tree.move_base(fetched, &view, changes)).await?;
-        block_in_place(|| self.invalidate(&moved));
+        block_in_place(|| self.invalidate(&moved, |it| it.deleted_folder().is_none()));
+        self.replay.announce_in_deleted_folders(self.server.root(), &moved).await;
+        block_in_place(|| {
+            self.invalidate(&moved, |it| it.deleted_folder().is_some());
+            moved.stale_folders.iter().for_each(|folder| self.server.invalidate(*folder));
+        });
         self.server.tree.lock().finish_move(&moved);
         // The mount has moved, so this is no failure of the command.
         if let Err(cause) = block_in_place(|| self.save_base()) {
@@ -230,16 +268,15 @@ impl Mount {
     }
 
     fn save_base(&self) -> io::Result<()> {
-        let (upper, mut tree) = (&self.server.upper, self.server.tree.lock());
+        let mut tree = self.server.tree.lock();
         if tree.is_stopped {
             return Err(io::ErrorKind::NotConnected.into());
         }
-        tree.times.save(upper)?;
-        saved_base::save(upper, &tree.base, tree.times.initial())
+        saved_base::save(&mut tree)
     }
 
     fn bypasses(&self) -> Bypasses<'_> {
-        Bypasses { server: &self.server, notifier: &self.notifier }
+        Bypasses { server: &self.server }
     }
 
     /// Has the kernel send what programs have written to these files through memory maps. Until then
@@ -250,15 +287,14 @@ impl Mount {
             Vec::from_iter(changes.iter().filter_map(|it| tree.inodes.at(disk_path(&it.path))));
         // The writes need the tree's lock.
         drop(tree);
-        for cause in known.into_iter().filter_map(|it| self.notifier.inval_inode(it, 0, 0).err()) {
-            tracing::warn!(%cause, "the kernel refused to write back a file of a mount");
-        }
+        known.into_iter().for_each(|number| self.server.invalidate(number));
     }
 
-    /// The kernel waits for operations in the folders concerned, so no lock may be held here.
-    fn invalidate(&self, moved: &BaseMove) {
+    /// Makes the kernel forget some of the stale names. It waits for operations in their folders, so no
+    /// lock may be held here.
+    fn invalidate(&self, moved: &BaseMove, is_due: impl Fn(&StaleName) -> bool) {
         // A folder's entries go first, since invalidating a folder makes the kernel forget them.
-        let mut names = Vec::from_iter(&moved.stale_names);
+        let mut names = Vec::from_iter(moved.stale_names.iter().filter(|(_, stale)| is_due(stale)));
         names.sort_unstable_by(|left, right| right.1.path.cmp(&left.1.path));
         let names = names.into_iter().map(|((folder, name), stale)| {
             // This also tells whoever watches the old inode that it has lost its name.
@@ -267,9 +303,7 @@ impl Mount {
                 .filter(io::Result::is_ok)
                 .unwrap_or_else(|| self.notifier.inval_entry(*folder, name))
         });
-        let inodes =
-            moved.stale_folders.iter().map(|inode| self.notifier.inval_inode(*inode, 0, 0));
-        for cause in names.chain(inodes).filter_map(Result::err) {
+        for cause in names.filter_map(Result::err) {
             tracing::warn!(%cause, "the kernel refused to forget a part of a mount");
         }
     }

@@ -1,14 +1,15 @@
 //! Telling whether a folder is mounted, and cleaning up after a node cache that was killed.
 
+use std::fs::File;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use rustix::io::Errno;
 use rustix::mount::{UnmountFlags, unmount};
-use trunkline_working_copy::{Mounted, mounts_within};
+use trunkline_working_copy::{MOUNT_UPPER, Mounted, mounts_within};
 
-use crate::{Error, Result};
+use crate::{Error, Result, lost_writes, maps};
 
 const FUSE_MAGIC: rustix::fs::FsWord = 0x6573_5546;
 /// How our mounts are named in the mount table.
@@ -25,10 +26,27 @@ pub fn dead_mount_above(path: &Path) -> Option<&Path> {
 
 /// Uncovers `root` if it is one of our mounts and nobody serves it.
 pub fn detach_if_dead(root: &Path) -> io::Result<()> {
-    if dead_mount_above(root) != Some(root) || !is_mounted(root)? {
+    if dead_mount_above(root) != Some(root) {
         return Ok(());
     }
-    detach(root)
+    let Some(device) = device_at(root)? else { return Ok(()) };
+    let lost = lost_with_server(root, &device);
+    detach(root)?;
+    for path in lost {
+        lost_writes::note(&root.join(MOUNT_UPPER), &path);
+    }
+    Ok(())
+}
+
+/// The files of a dead mount whose memory maps have changes that nobody can save, or may get some.
+fn lost_with_server(root: &Path, device: &[u8]) -> Vec<PathBuf> {
+    let mapped = maps::writable_on(device).into_values();
+    let mut lost = Vec::from_iter(mapped.map(|it| it.strip_prefix(root).unwrap_or(&it).to_owned()));
+    // The kernel remembers that it has failed to write back a page, but not of which file.
+    if lost.is_empty() && File::open(root).is_ok_and(|root| rustix::fs::syncfs(root).is_err()) {
+        lost.push("an-unknown-file".into());
+    }
+    lost
 }
 
 /// Uncovers `root`, even while programs are still inside its mount.

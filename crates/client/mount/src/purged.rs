@@ -2,7 +2,6 @@
 
 use std::sync::Weak;
 
-use fuser::Notifier;
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 use trunkline_model::Tombstones;
@@ -11,12 +10,12 @@ use crate::limits::PURGE_CHECK_INTERVAL;
 use crate::server::MountServer;
 
 /// Runs until the mount is dropped. The checks of the mount's token bring the tombstones.
-pub(crate) async fn keep_forgetting(server: Weak<MountServer>, notifier: Notifier) {
+pub(crate) async fn keep_forgetting(server: Weak<MountServer>) {
     let mut forgotten_count = 0;
     while let Some(server) = server.upgrade() {
         let tombstones = server.source().contents.tombstones();
         if tombstones.len() != forgotten_count {
-            block_in_place(|| forget(&server, &notifier, &tombstones));
+            block_in_place(|| forget(&server, &tombstones));
             forgotten_count = tombstones.len();
         }
         drop(server);
@@ -24,15 +23,11 @@ pub(crate) async fn keep_forgetting(server: Weak<MountServer>, notifier: Notifie
     }
 }
 
-fn forget(server: &MountServer, notifier: &Notifier, tombstones: &Tombstones) {
+fn forget(server: &MountServer, tombstones: &Tombstones) {
     let tree = server.tree.lock();
     let files = tree.inodes.base_files();
     let purged = Vec::from_iter(files.filter(|(_, file)| tombstones.covers(file.content)));
     // The kernel waits for the reads that are under way, and those need the tree's lock.
     drop(tree);
-    for (number, _) in purged {
-        if let Err(cause) = notifier.inval_inode(number, 0, 0) {
-            tracing::warn!(%cause, "the kernel refused to forget a purged file of a mount");
-        }
-    }
+    purged.into_iter().for_each(|(number, _)| server.invalidate(number));
 }

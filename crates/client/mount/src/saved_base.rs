@@ -4,6 +4,7 @@
 //! copy's state, but a file that differs between the two never keeps its old time.
 
 use std::io;
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use minicbor::{Decode, Encode};
@@ -16,7 +17,7 @@ use trunkline_working_copy::{Origin, base_before_unfinished_move};
 use crate::error::Result;
 use crate::limits::FILE_CLOCK_LAG_MAX;
 use crate::source::TrunkSource;
-use crate::tree::BaseTimes;
+use crate::tree::{BaseTimes, Fetched, MergedTree};
 use crate::upper::UpperLayer;
 
 const BASE_FILE: &str = "base";
@@ -32,23 +33,28 @@ struct SavedBase {
     time: SystemTime,
 }
 
-/// The base that `origin` names, and its times. `view` is that base, if the caller has it.
-pub(crate) async fn load(
+impl SavedBase {
+    fn open_tree(self, upper: &UpperLayer) -> io::Result<MergedTree> {
+        let times = BaseTimes::open(upper, self.time)?;
+        block_in_place(|| MergedTree::new(upper.clone(), Arc::new(self.view), times))
+    }
+}
+
+/// The tree over the base that `origin` names. `view` is that base, if the caller has it.
+pub(crate) async fn open_tree(
     upper: &UpperLayer,
     source: &TrunkSource,
     origin: &Origin,
     view: Option<View>,
-) -> Result<(View, BaseTimes)> {
+) -> Result<MergedTree> {
     let bytes = std::fs::read(upper.private(BASE_FILE)).unwrap_or_default();
     let old = match codec::decode::<SavedBase>(&bytes).ok() {
-        Some(SavedBase { view, time }) if view.id() == origin.base_id => {
-            return Ok((view, BaseTimes::open(upper, time)?));
-        }
+        Some(saved) if saved.view.id() == origin.base_id => return Ok(saved.open_tree(upper)?),
         other => other,
     };
     let view = match view {
         Some(view) => view,
-        None => match source.client.view(origin.revision()).await {
+        None => match source.view(origin.revision()).await {
             Ok(view) => view,
             // The next command then moves the mount, or takes the killed command back.
             Err(cause) => {
@@ -57,31 +63,36 @@ pub(crate) async fn load(
                         && base_before_unfinished_move(&upper.path()) == Some(old.view.id())
                         && !may_have_shown(upper, origin.base_id)
                 };
-                let SavedBase { view, time } = old.filter(is_usable).ok_or(cause)?;
-                return Ok((view, BaseTimes::open(upper, time)?));
+                return Ok(old.filter(is_usable).ok_or(cause)?.open_tree(upper)?);
             }
         },
     };
     prepare(source, &view, origin.base_id).await?;
-    let mut times = None;
-    if let Some(old) = old {
-        // The node cache has ended in the middle of a move of the base.
-        match differences(source, &old.view, &view, &Selection::everything()).await {
-            Ok(changes) => {
-                let (times, now) =
-                    (times.insert(BaseTimes::open(upper, old.time)?), SystemTime::now());
-                changes.iter().for_each(|change| times.note_change(&change.path, now));
-            }
+    // The node cache has ended in the middle of a move of the base, or the cluster has been restored.
+    let changes = match &old {
+        Some(old) => match differences(source, &old.view, &view, &Selection::everything()).await {
             Err(cause) if cause.is_retryable() => return Err(cause.into()),
             // A restored cluster may lack the old base.
-            Err(_) => {}
+            other => other.ok(),
+        },
+        None => None,
+    };
+    block_in_place(|| {
+        let (view, has_had_base) = (Arc::new(view), old.is_some());
+        let times = match old.as_ref().filter(|_| changes.is_some()) {
+            Some(old) => BaseTimes::open(upper, old.time)?,
+            // An edit that follows at once must be newer than the files around it.
+            None => BaseTimes::restart(upper, SystemTime::now() - FILE_CLOCK_LAG_MAX)?,
+        };
+        let mut tree = MergedTree::new(upper.clone(), view.clone(), times)?;
+        if let Some((old, changes)) = old.zip(changes) {
+            tree.restamp(&Fetched::new(Arc::new(source.clone())), [&old.view, &view], &changes);
+        } else if has_had_base {
+            tree.restamp_upper_folders()?;
         }
-    }
-    // An edit that follows at once must be newer than the files around it.
-    let restart = || BaseTimes::restart(upper, SystemTime::now() - FILE_CLOCK_LAG_MAX);
-    let mut times = block_in_place(|| times.map_or_else(restart, Ok))?;
-    block_in_place(|| times.save(upper).and_then(|()| save(upper, &view, times.initial())))?;
-    Ok((view, times))
+        save(&mut tree)?;
+        Ok(tree)
+    })
 }
 
 /// Fetches the view's root folder, so that the mount can be entered offline. Fails unless this is
@@ -108,10 +119,12 @@ fn may_have_shown(upper: &UpperLayer, id: ChangesetId) -> bool {
     }
 }
 
-/// Saves a base whose times have been saved.
-pub(crate) fn save(upper: &UpperLayer, view: &View, initial_time: SystemTime) -> io::Result<()> {
-    let saved = SavedBase { view: view.clone(), time: initial_time };
-    upper.replace_private(BASE_FILE, &codec::encode(&saved))
+/// Saves the tree's base, after its times.
+pub(crate) fn save(tree: &mut MergedTree) -> io::Result<()> {
+    tree.write_journals();
+    tree.times.save(&tree.upper)?;
+    let saved = SavedBase { view: View::clone(&tree.base), time: tree.times.initial() };
+    tree.upper.replace_private(BASE_FILE, &codec::encode(&saved))
 }
 
 /// The selected files that differ between two bases, as they are in `new`, in path order.

@@ -4,15 +4,17 @@
 //! An operation that lacks something moves to the async runtime, so a slow fetch delays no other
 //! request. The kernel bounds how many requests can be waiting.
 
+use std::collections::HashSet;
+use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
-use fuser::{INodeNo, ReplyData, ReplyWrite};
+use fuser::{INodeNo, Notifier, ReplyData, ReplyWrite};
 use parking_lot::{Mutex, RwLock};
 use rustix::io::Errno;
 use tokio::runtime::Handle;
@@ -50,14 +52,20 @@ pub(crate) struct MountServer {
     has_expired: AtomicBool,
     /// Set once the FUSE device is open.
     pub busy_poll: Mutex<Option<BusyPoll>>,
+    /// Set once the FUSE device is open.
+    pub notifier: OnceLock<Notifier>,
+    /// Set when the mount is about to stop, so that no page can be mapped again.
+    pub refuses_reads: AtomicBool,
+    /// The files whose held pages a background task is saving.
+    pub saving: Mutex<HashSet<INodeNo>>,
     /// How many of the kernel's reads are waiting for the network.
     pub waiting_reads: AtomicUsize,
     /// Held while folders and whiteouts are being synced. Another `fsync` that relies on them waits.
     syncing: Mutex<()>,
     prefetch_permits: Arc<Semaphore>,
-    /// The kernel writes a mapped file back with many requests at once, and one copy must serve them
-    /// all. The flag records that the copy has failed, so that the other requests fail at once.
-    copying: KeyedMutex<FileEntry, bool>,
+    /// Many requests may wait for the same copy-up, and one copy must serve them all. If it fails, the
+    /// others fail at once with the cause that is kept here.
+    copying: KeyedMutex<FileEntry, Option<Error>>,
 }
 
 impl MountServer {
@@ -77,6 +85,9 @@ impl MountServer {
             is_token_refused: AtomicBool::new(false),
             has_expired: AtomicBool::new(false),
             busy_poll: Mutex::new(None),
+            notifier: OnceLock::new(),
+            refuses_reads: AtomicBool::new(false),
+            saving: Mutex::default(),
             waiting_reads: AtomicUsize::new(0),
             syncing: Mutex::new(()),
             prefetch_permits: Arc::new(Semaphore::new(PREFETCHES_MAX)),
@@ -116,7 +127,23 @@ impl MountServer {
         }
     }
 
-    fn nothing_fetched(&self) -> Fetched {
+    /// Makes the kernel write back and forget an inode's pages, and its attributes. The kernel waits for
+    /// requests that are under way, so this blocks, and no lock may be held.
+    pub fn invalidate(&self, number: INodeNo) {
+        if let Some(Err(cause)) = self.notifier.get().map(|it| it.inval_inode(number, 0, 0)) {
+            tracing::warn!(%cause, "the kernel refused to forget a file or folder of a mount");
+        }
+    }
+
+    /// Like [`Self::invalidate`], for a name and the listing of its folder.
+    pub fn invalidate_name(&self, folder: INodeNo, name: &OsStr) {
+        if let Some(Err(cause)) = self.notifier.get().map(|it| it.inval_entry(folder, name)) {
+            tracing::warn!(%cause, "the kernel refused to forget a name in a mount");
+        }
+        self.invalidate(folder);
+    }
+
+    pub fn nothing_fetched(&self) -> Fetched {
         Fetched::new(self.source())
     }
 
@@ -166,13 +193,14 @@ impl MountServer {
                     match copy_lock.take().filter(|(locked, _)| *locked == file) {
                         // The lock's previous holder may have copied the file up, so another attempt comes first.
                         None => copy_lock = Some((file, self.copying.lock(file).await)),
-                        Some((_, has_failed)) if *has_failed => {
-                            return Err(io::Error::from(Errno::IO).into());
-                        }
-                        Some((_, mut has_failed)) => {
+                        Some((_, mut failure)) => {
+                            if let Some(cause) = &*failure {
+                                return Err(cause.duplicate());
+                            }
                             let copy = self.copy(&source, &file).await;
-                            fetched.copies.insert(file, copy.inspect_err(|_| *has_failed = true)?);
-                            copy_lock = Some((file, has_failed));
+                            let copy = copy.inspect_err(|it| *failure = Some(it.duplicate()))?;
+                            fetched.copies.insert(file, copy);
+                            copy_lock = Some((file, failure));
                         }
                     }
                 }
@@ -180,13 +208,18 @@ impl MountServer {
         }
     }
 
-    fn attempt<T>(
+    pub fn attempt<T>(
         &self,
         fetched: &mut Fetched,
         operation: impl FnOnce(&mut MergedTree, &mut Fetched) -> Attempt<T>,
     ) -> Attempt<T> {
         let mut tree = self.tree.lock();
-        if tree.is_stopped { Err(Errno::NOTCONN.into()) } else { operation(&mut tree, fetched) }
+        if tree.is_stopped {
+            return Err(Errno::NOTCONN.into());
+        }
+        let outcome = operation(&mut tree, fetched);
+        tree.write_journals();
+        outcome
     }
 
     /// Fetches a file into a temporary copy, and syncs it. Otherwise a power cut could leave an empty
@@ -215,9 +248,10 @@ impl MountServer {
         };
         file.map(|file| file.sync_all()).transpose()?;
         let _syncing = self.syncing.lock();
-        let (folders, journal) = self.tree.lock().take_unsynced();
-        let synced =
-            folders.sync(&self.upper).and_then(|()| journal.map_or(Ok(()), |it| it.sync_data()));
+        let (folders, journals) = self.tree.lock().take_unsynced();
+        let synced = folders
+            .sync(&self.upper)
+            .and_then(|()| journals.iter().try_for_each(|it| it.sync_data()));
         synced.inspect_err(|_| self.tree.lock().unsynced.everything = true)
     }
 
@@ -232,43 +266,65 @@ impl MountServer {
     }
 }
 
+/// A request of the kernel for a part of a file.
+struct Read {
+    number: INodeNo,
+    offset: u64,
+    length: usize,
+    /// The held pages that lie over that part, each run with its offset.
+    held: Vec<(u64, Vec<u8>)>,
+    reply: ReplyData,
+}
+
 /// Reading and writing files.
 impl MountServer {
     /// Answers with a part of a file, or with a symlink's target.
     pub fn read(self: &Arc<Self>, number: INodeNo, offset: u64, length: usize, reply: ReplyData) {
+        if self.refuses_reads.load(Ordering::SeqCst) {
+            return reply.error(io::Error::from(Errno::NOTCONN).into());
+        }
         let server = self.clone();
-        let find =
-            move |tree: &mut MergedTree, _: &mut _, _: &mut _| Ok(tree.start_read(number, length)?);
-        self.serve(reply, find, move |reply, data| match data {
+        let find = move |tree: &mut MergedTree, _: &mut _, _: &mut _| {
+            Ok((tree.start_read(number, length)?, tree.held_pages(number, offset, length)?))
+        };
+        self.serve(reply, find, move |reply, found| match found {
             Err(errno) => reply.error(errno),
-            Ok(ReadSource::SymlinkTarget(target)) => reply.data(&target),
-            Ok(ReadSource::UpperFile(file)) => {
-                let bytes = read_upper(&file, offset, length).map_err(Error::from);
-                server.answer_read(number, length, reply, bytes);
+            Ok((source, held)) => {
+                server.read_from(source, Read { number, offset, length, held, reply })
             }
-            Ok(ReadSource::BaseFile { file, is_read_ahead_due }) => {
-                if let Err(refused) = server.check_access() {
-                    return reply.error(io::Error::from(refused).into());
+        });
+    }
+
+    fn read_from(self: Arc<Self>, source: ReadSource, read: Read) {
+        let Read { number, offset, length, .. } = read;
+        match source {
+            ReadSource::SymlinkTarget(target) => read.reply.data(&target),
+            ReadSource::UpperFile(file) => {
+                self.answer_read(read, read_upper(&file, offset, length).map_err(Error::from));
+            }
+            ReadSource::BaseFile { file, is_read_ahead_due } => {
+                if let Err(refused) = self.check_access() {
+                    return read.reply.error(io::Error::from(refused).into());
                 }
-                let source = server.source();
+                let source = self.source();
                 if let Some(bytes) = source.read_cached(&file, offset, length) {
-                    return server.answer_read(number, length, reply, Ok(bytes));
+                    return self.answer_read(read, Ok(bytes));
                 } else if !file.is_chunked() {
-                    server.prefetch_siblings(number);
+                    self.prefetch_siblings(number);
                 } else if is_read_ahead_due {
                     let source = source.clone();
-                    server.spawn_prefetch(async move {
+                    self.spawn_prefetch(async move {
                         source.read(&file, offset, READ_AHEAD_BYTES).await
                     });
                 }
-                server.waiting_reads.fetch_add(1, Ordering::Relaxed);
-                server.runtime.clone().spawn(async move {
+                self.waiting_reads.fetch_add(1, Ordering::Relaxed);
+                self.runtime.clone().spawn(async move {
                     let bytes = source.read(&file, offset, length).await.map_err(Error::from);
-                    server.answer_read(number, length, reply, bytes);
-                    server.waiting_reads.fetch_sub(1, Ordering::Relaxed);
+                    self.answer_read(read, bytes);
+                    self.waiting_reads.fetch_sub(1, Ordering::Relaxed);
                 });
             }
-        });
+        }
     }
 
     /// `data` is copied only if the write must wait for a file of the base.
@@ -293,9 +349,10 @@ impl MountServer {
         self.poll_for_next_request();
     }
 
-    fn answer_read(&self, number: INodeNo, length: usize, reply: ReplyData, bytes: Result<Bytes>) {
+    fn answer_read(&self, read: Read, bytes: Result<Bytes>) {
+        let Read { number, offset, length, held, reply } = read;
         let bytes = match bytes {
-            Ok(bytes) => bytes,
+            Ok(bytes) => held.iter().fold(bytes, |bytes, run| lay_over(bytes, offset, run)),
             Err(error) => return reply.error(error.errno()),
         };
         reply.data(&bytes);
@@ -312,6 +369,15 @@ impl MountServer {
             self.spawn_prefetch(async move { source.prefetch(&siblings).await });
         }
     }
+}
+
+/// Lays a run of pages over `bytes`, which start at `offset` in their file.
+fn lay_over(bytes: Bytes, offset: u64, (run_offset, pages): &(u64, Vec<u8>)) -> Bytes {
+    let mut bytes = Vec::from(bytes);
+    let covered = bytes.iter_mut().skip(run_offset.saturating_sub(offset) as usize);
+    let covering = pages.iter().skip(offset.saturating_sub(*run_offset) as usize);
+    covered.zip(covering).for_each(|(old, new)| *old = *new);
+    bytes.into()
 }
 
 /// Reads until the buffer is full, because the kernel takes a short answer for the end of the file.

@@ -7,12 +7,14 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use trunkline_client::Client;
 use trunkline_model::{
-    Content, FileEntry, ObjectId, TreeFetcher, TreeId, TreeNode, TreeSource, UnpackedObject,
+    Content, FileEntry, ObjectId, Revision, TreeFetcher, TreeId, TreeNode, TreeSource,
+    UnpackedObject, View,
 };
 use trunkline_node_cache::CachedContents;
 use trunkline_protocol::{Error, Result};
 
-use crate::limits::{FETCH_TIMEOUT, TREE_CACHE_BYTES};
+use crate::limits::TREE_CACHE_BYTES;
+use crate::progress::while_progressing;
 
 /// Decoded tree nodes, shared by all mounts and checkouts of a machine. Cloning is cheap.
 #[derive(Clone)]
@@ -58,7 +60,7 @@ pub struct TrunkSource {
 
 impl TrunkSource {
     pub(crate) async fn read(&self, file: &FileEntry, offset: u64, length: usize) -> Result<Bytes> {
-        with_timeout(self.contents.read(file, offset, length)).await
+        while_progressing(&self.client, || self.contents.read(file, offset, length)).await
     }
 
     /// A part of a small file, if the node cache has the file.
@@ -75,7 +77,11 @@ impl TrunkSource {
     }
 
     pub(crate) async fn prefetch(&self, files: &[FileEntry]) -> Result<()> {
-        with_timeout(self.contents.prefetch(files)).await
+        while_progressing(&self.client, || self.contents.prefetch(files)).await
+    }
+
+    pub(crate) async fn view(&self, revision: Revision) -> Result<View> {
+        while_progressing(&self.client, || self.client.view(revision)).await
     }
 
     fn decode(&self, object: &UnpackedObject) -> Result<(TreeId, Arc<TreeNode>)> {
@@ -98,15 +104,10 @@ impl TreeFetcher for TrunkSource {
 
     async fn fetch(&self, ids: Vec<TreeId>) -> Result<Vec<(TreeId, Arc<TreeNode>)>> {
         let ids: Vec<_> = ids.into_iter().map(ObjectId::from).collect();
-        with_timeout(self.contents.objects(&ids))
+        while_progressing(&self.client, || self.contents.objects(&ids))
             .await?
             .iter()
             .map(|object| self.decode(object))
             .collect()
     }
-}
-
-async fn with_timeout<T>(fetch: impl Future<Output = Result<T>>) -> Result<T> {
-    let late = |_| Error::unavailable("the cluster did not answer in time; try again");
-    tokio::time::timeout(FETCH_TIMEOUT, fetch).await.map_err(late)?
 }

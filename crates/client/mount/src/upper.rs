@@ -25,8 +25,6 @@ use crate::limits::SYNCS_MAX;
 
 /// Holds the mount's own files, and is not shown in the mount.
 pub(crate) const PRIVATE_FOLDER: &str = ".trunkline/mount";
-/// One of those files, which lists the deleted paths.
-pub(crate) const WHITEOUT_JOURNAL: &str = "hidden";
 const TEMPORARY_FOLDER: &str = ".trunkline/mount/tmp";
 const STUB_PREFIX: &[u8] = b"\x01tl1:";
 const ESCAPE_PREFIX: &[u8] = b"\x01tl0:";

@@ -6,14 +6,18 @@
 //! requests and changes nothing. It only confirms those that match what the tree shows by then, so
 //! the kernel's cache stays right even if the user has changed the same name meanwhile.
 //!
+//! A deleted folder can be entered only while the kernel has it cached. So the deletions of its files are
+//! replayed before the kernel is told that it has gone.
+//!
 //! Only a folder that the kernel knows can be watched, so no other folder costs anything.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
 
 use fuser::INodeNo;
 use parking_lot::Mutex;
@@ -23,10 +27,10 @@ use rustix::fs::{
 use trunkline_model::{Mode as FileMode, PathEntry, TreeSource, View, resolve};
 
 use crate::error::Result;
-use crate::limits::WATCH_EVENTS_WAIT;
+use crate::limits::{DELETED_FOLDER_WAIT, WATCH_EVENTS_WAIT};
 use crate::loopback;
 use crate::source::TrunkSource;
-use crate::tree::{BaseMove, disk_path};
+use crate::tree::{BaseMove, StaleName, disk_path};
 
 /// An inode number that no file has. Only the loopback thread is shown it.
 pub(crate) const STAND_IN_INODE: INodeNo = INodeNo(u64::MAX - 1);
@@ -47,10 +51,19 @@ struct WatchEvent {
     change: NameChange,
 }
 
+impl WatchEvent {
+    fn new((folder, name): &(INodeNo, OsString), stale: &StaleName, change: NameChange) -> Self {
+        let folder_path = disk_path(&stale.path).parent().unwrap_or(Path::new("")).to_owned();
+        WatchEvent { folder: *folder, folder_path, name: name.clone(), change }
+    }
+}
+
 /// What the loopback thread and the `fuse` module share about one mount.
 #[derive(Default)]
 pub(crate) struct Replay {
     current: Mutex<Option<WatchEvent>>,
+    /// The deleted folders whose events are being replayed, each by its folder and its name there.
+    deleted_folders: Mutex<HashMap<(INodeNo, OsString), INodeNo>>,
     /// Set when this mount answers a `statfs` of the loopback thread.
     has_been_probed: AtomicBool,
     /// How many values of [`PendingEvents`] there are.
@@ -84,11 +97,36 @@ impl Replay {
         current.as_ref().filter(|it| it.folder == folder && it.name == name).map(|it| it.change)
     }
 
+    /// The deleted folder of this name that the loopback thread needs to enter, if any.
+    pub fn deleted_folder(&self, folder: INodeNo, name: &OsStr) -> Option<INodeNo> {
+        self.deleted_folders.lock().get(&(folder, name.to_owned())).copied()
+    }
+
     pub fn note_probe(&self) {
         self.has_been_probed.store(true, Ordering::SeqCst);
     }
 
-    /// Raises the events for the mount at `root`, and waits a while for the watchers to have them all.
+    /// Raises the events in the folders that the move has deleted, from the bottom up.
+    pub async fn announce_in_deleted_folders(self: &Arc<Self>, root: PathBuf, moved: &BaseMove) {
+        let names = moved.stale_names.iter();
+        let deleted = names.clone().filter_map(|(at, it)| Some((at.clone(), it.deleted_folder()?)));
+        let deleted = HashMap::from_iter(deleted);
+        let numbers: HashSet<_> = deleted.values().copied().collect();
+        let inner = names.filter(|((folder, _), _)| numbers.contains(folder));
+        let mut events = Vec::from_iter(inner.map(|(at, stale)| {
+            let kind = if stale.is_folder { FileType::Directory } else { FileType::RegularFile };
+            WatchEvent::new(at, stale, NameChange::Deleted(kind))
+        }));
+        if events.is_empty() {
+            return;
+        }
+        events.sort_by(|left, right| right.folder_path.cmp(&left.folder_path));
+        *self.deleted_folders.lock() = deleted;
+        self.clone().raise(root, events, self.expect_events(), DELETED_FOLDER_WAIT).await;
+        self.deleted_folders.lock().clear();
+    }
+
+    /// Raises the other events for the mount at `root`, and waits a while for the watchers to have them all.
     pub async fn announce(
         self: Arc<Self>,
         root: PathBuf,
@@ -100,6 +138,17 @@ impl Replay {
         let mut events = resolve(&*source, |trees| list_events(trees, &old, &new, &moved)).await?;
         // Each folder is opened once. The sort is stable, so a deletion stays before its replacement.
         events.sort_by(|left, right| left.folder_path.cmp(&right.folder_path));
+        self.raise(root, events, pending, WATCH_EVENTS_WAIT).await;
+        Ok(())
+    }
+
+    async fn raise(
+        self: Arc<Self>,
+        root: PathBuf,
+        events: Vec<WatchEvent>,
+        pending: PendingEvents,
+        wait: Duration,
+    ) {
         // Not an async channel: waking the runtime takes a descriptor, which the loopback thread lacks.
         let (job_ended, ending) = std::sync::mpsc::channel::<()>();
         loopback::submit(move || {
@@ -110,8 +159,7 @@ impl Replay {
             });
             drop((pending, job_ended));
         });
-        let _ = tokio::task::spawn_blocking(move || ending.recv_timeout(WATCH_EVENTS_WAIT)).await;
-        Ok(())
+        let _ = tokio::task::spawn_blocking(move || ending.recv_timeout(wait)).await;
     }
 
     /// Opens the event's folder, if it is still in this mount. Anywhere else, as in the folder that a
@@ -201,10 +249,8 @@ fn list_events(
 ) -> Result<Vec<WatchEvent>, trunkline_model::MissingNodes> {
     let (mut events, mut missing) = (Vec::new(), Vec::new());
     let replaced: HashSet<_> = moved.stale_names.values().filter_map(|it| it.old_inode).collect();
-    // A folder that has gone cannot be entered.
-    for ((folder, name), stale) in
-        moved.stale_names.iter().filter(|(it, _)| !replaced.contains(&it.0))
-    {
+    // A deleted folder has had its events.
+    for (at, stale) in moved.stale_names.iter().filter(|(at, _)| !replaced.contains(&at.0)) {
         let mut find =
             |view: &View| view.find(trees, &stale.path).map_err(|lack| missing.extend(lack.0));
         let (Ok(before), Ok(after)) = (find(old), find(new)) else { continue };
@@ -214,12 +260,7 @@ fn list_events(
             true => [Some(NameChange::Modified), None],
             false => [old_kind.map(NameChange::Deleted), new_kind.map(NameChange::Created)],
         };
-        events.extend(changes.into_iter().flatten().map(|change| WatchEvent {
-            folder: *folder,
-            folder_path: disk_path(&stale.path).parent().unwrap_or(Path::new("")).to_owned(),
-            name: name.clone(),
-            change,
-        }));
+        events.extend(changes.into_iter().flatten().map(|it| WatchEvent::new(at, stale, it)));
     }
     missing.sort_unstable();
     missing.dedup();

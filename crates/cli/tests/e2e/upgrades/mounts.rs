@@ -1,7 +1,5 @@
 //! Mounts of earlier releases. Those of 0.1.0 kept local work in the folder that they covered.
 
-use insta::assert_snapshot;
-
 use super::version::Version;
 use crate::harness::{Cluster, needs};
 
@@ -77,40 +75,14 @@ fn a_shell_in_an_old_mounts_folder_cannot_write_to_the_migrated_work() {
 }
 
 #[test]
-fn a_running_mount_of_the_oldest_supported_release_is_shared_in_both_directions() {
+fn a_mount_of_the_oldest_supported_release_opens_whole() {
     let Some(old) = needs::fuse().then(Version::oldest).flatten() else { return };
     let cluster = Cluster::small();
     cluster.land("Start", &["a", "b", "c", "d/file", "e"].map(|path| (path, "old\n")));
-    let shown = old.shell(&cluster, &format!("{{ {WORK}; }} >&2; {SHOW}"));
-    let (new, show) = (Version::newest(), format!("cd work; {SHOW}"));
-    assert_eq!(new.shell(&cluster, &show), shown, "new commands work with the old node cache");
-    for (node_cache, command) in [(&new, &old), (&old, &new)] {
-        node_cache.shell(&cluster, "trunkline daemon stop; trunkline mount other");
-        command.shell(&cluster, "trunkline mount work");
-        assert_eq!(command.shell(&cluster, &show), shown);
-    }
-}
-
-#[test]
-fn versions_refuse_a_mount_that_they_cannot_share() {
-    let Some((old, cluster, shown)) = needs::root().then(old_mount).flatten() else { return };
-    let show = || cluster.shell(&format!("cd work; {SHOW}")).ok();
-    upgrade_servers(&old, &cluster);
-    let in_another_container = "umount -l work; export TRUNKLINE_CACHE_DIR=$PWD/cache2
-        trunkline mount work 2>&1 | head -1; trunkline daemon stop >&2";
-    let mut unshare = cluster.command("unshare");
-    let mut said = cluster.finish(unshare.args(["--mount", "sh", "-c", in_another_container])).ok();
-
-    cluster.shell("trunkline daemon stop; trunkline mount work; trunkline daemon stop").ok();
-    let commands = "cd work
-        for command in status pull 'release .'; do trunkline $command 2>&1 | head -1; done";
-    said += &old.shell(&cluster, &format!("set +o pipefail; {commands}"));
-    assert_snapshot!(said.replace(cluster.path("work").to_str().unwrap(), "work"), @r#"
-    Error: work is mounted by another node cache
-    Error: work/.trunkline/state was written by a newer version of trunkline
-    Error: work/.trunkline/state was written by a newer version of trunkline
-    Error: work/.trunkline/state was written by a newer version of trunkline
-    "#);
-    cluster.shell("trunkline daemon stop; trunkline mount work").ok();
-    assert_eq!(show(), shown);
+    old.shell(&cluster, "trunkline daemon stop; trunkline mount work");
+    cluster.shell("export TRUNKLINE_CACHE_DIR=$PWD/cache2; trunkline checkout other; cd other; echo pulled > e; trunkline land -m Pulled; trunkline daemon stop").ok();
+    let shown =
+        old.shell(&cluster, &format!("{{ (cd work; trunkline pull); {WORK}; }} >&2; {SHOW}"));
+    old.shell(&cluster, "trunkline daemon stop");
+    assert_eq!(cluster.shell(&format!("trunkline mount work >&2; cd work; {SHOW}")).ok(), shown);
 }

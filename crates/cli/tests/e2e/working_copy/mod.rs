@@ -16,6 +16,8 @@ mod mapped;
 mod merging;
 mod model;
 mod mount;
+mod mount_maps;
+mod mount_times;
 mod moved_folders;
 mod neighbours;
 mod nothing_lost;

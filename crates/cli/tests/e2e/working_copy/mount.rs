@@ -10,7 +10,7 @@ use rustix::fs::{AtFlags, CWD, OFlags, linkat};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::{elsewhere, kill_daemon, transcript};
-use crate::harness::{Cluster, needs, wait_until};
+use crate::harness::{Cluster, Network, needs, wait_until};
 
 /// What the node cache has fetched, on the wire.
 fn fetched_bytes(cluster: &Cluster) -> u64 {
@@ -54,6 +54,21 @@ fn contents_are_fetched_only_when_read() {
     let whole = cluster.run("cat large").output.stdout;
     assert_eq!(middle, whole[20_000_000..][..100]);
     assert!(fs::read(cluster.path("work/large")).unwrap() == whole);
+}
+
+/// The link needs 20 s for these files, and the last reads wait behind all the others.
+#[test]
+fn fetches_over_a_slow_link_take_as_long_as_they_need() {
+    Network::with(|network| {
+        let files = "head -c 6000000 /dev/urandom > large
+            for n in {1..8}; do mkdir $n; head -c 500000 /dev/urandom > $n/file; done; cp -a . ../model";
+        let Some(cluster) = cold_mount(files) else { return };
+        network.narrow(4);
+        let script = "for n in {1..8}; do cmp {model,work}/$n/file & readers+=($!); done
+            echo more | tee -a model/large >> work/large
+            for reader in ${readers[@]}; do wait $reader; done; cmp {model,work}/large";
+        cluster.shell(script).ok();
+    });
 }
 
 #[test]

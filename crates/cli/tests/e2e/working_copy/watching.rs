@@ -97,6 +97,31 @@ fn a_pull_in_a_mount_raises_inotify_events_and_changes_nothing_more() {
 }
 
 #[test]
+fn a_pull_in_a_mount_raises_an_event_for_each_file_in_a_deleted_folder() {
+    if !(needs::fuse() && needs::root()) {
+        return;
+    }
+    // A remount makes the kernel drop its cached names, and keep the watched inodes.
+    for dropping in [":", "mount -i -o remount work"] {
+        let cluster = Kind::Mount.in_new_cluster("mkdir -p a/b; touch kept a/{read,unread,b/c}");
+        cluster.read("work/a/read");
+        let mut watcher = Watcher::of(&cluster, &["work", "work/a", "work/a/b"]);
+        cluster.shell(dropping).ok();
+        elsewhere(&cluster, "rm -r a");
+        cluster.run_in("work", "pull").ok();
+        let deleted = ["a/read", "a/unread", "a/b/c", "a/b", "a"];
+        let expected = deleted.map(|name| (name, ReadFlags::DELETE));
+        let ended = ["a/b", "a"].map(|name| (name, ReadFlags::DELETE_SELF));
+        for (name, flags) in expected.into_iter().chain(ended) {
+            wait_until(&format!("{name} has had {flags:?} after {dropping}"), || {
+                watcher.has_heard(&format!("work/{name}"), flags)
+            });
+        }
+        assert_eq!(cluster.shell("cd work; find * -type f; test ! -e a").ok(), "kept\n");
+    }
+}
+
+#[test]
 fn a_pull_in_a_mount_raises_an_event_for_a_deleted_file_that_a_program_keeps_looking_for() {
     if !needs::fuse() {
         return;

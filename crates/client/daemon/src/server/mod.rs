@@ -213,7 +213,7 @@ impl Daemon {
         acceptors.shutdown().await;
         self.under_way.close();
         let _ = tokio::time::timeout(STOP_TIMEOUT, self.under_way.wait()).await;
-        self.mounts.unmount_all();
+        tokio::task::block_in_place(|| self.mounts.unmount_all());
         // An idle connection keeps this value from being dropped, and any overlay keeps the cache's
         // memory alive beyond this process.
         self.cache.evict_idle_segments();

@@ -21,8 +21,8 @@ use trunkline_working_copy::{Layout, Origin, WorkingCopyLock, mounts_within};
 use super::cluster::Remote;
 use super::session::Request;
 use crate::calls::{
-    BaseFiles, CheckMountLayout, Done, FindLandedInMount, GetTouchedInMount, LandedFiles,
-    ListMountBase, Mounted, MoveMount, PinInMount, SetBypass, StartMount, StopMount, TouchedPaths,
+    BaseFiles, Done, FindLandedInMount, GetTouchedInMount, LandedFiles, ListMountBase, Mounted,
+    MoveMount, PinInMount, SetBypass, StartMount, StopMount, TouchedPaths,
 };
 use crate::{Failure, Result};
 
@@ -31,15 +31,19 @@ impl Request<'_> {
         self.mounts()?;
         let (daemon, remote) = (self.daemon.clone(), self.remote().await?);
         self.run_to_the_end(async move {
+            let is_mount_command = call.may_create;
             let mount = daemon.mounts.mount(&remote, call).await?;
+            // `mount` itself looks at no file, and the user needs the folder to put a failure right.
+            let lost_writes = match mount.save_maps().await {
+                Err(_) if is_mount_command => None,
+                Err(cause) => return Err(cause.into()),
+                Ok(()) => Some(mount.lost_writes()?).filter(|names| !names.is_empty()),
+            };
             let stray_names = Some(mount.stray_names()?).filter(|names| !names.is_empty());
-            Ok(Mounted { base: mount.base(), fetched_bytes: remote.fetched_bytes(), stray_names })
+            let (base, fetched_bytes) = (mount.base(), remote.fetched_bytes());
+            Ok(Mounted { base, fetched_bytes, stray_names, lost_writes })
         })
         .await
-    }
-
-    pub async fn check_mount_layout(&mut self, _: CheckMountLayout) -> Result<Done> {
-        Ok(Done {})
     }
 
     pub async fn stop_mount(&mut self, StopMount { root, force }: StopMount) -> Result<Done> {
@@ -141,6 +145,7 @@ impl Mounts {
     /// Local work stays in the folders, and the next command in one mounts it again.
     pub fn unmount_all(&self) {
         for (root, mount) in std::mem::take(&mut *self.by_present_path()) {
+            mount.end_maps();
             if let Err(cause) = mount.stop() {
                 tracing::warn!(root = %root.display(), %cause, "cannot unmount");
             }
@@ -197,7 +202,10 @@ impl Mounts {
         let _folder_lock = self.lock_folder(&root).await;
         self.refuse_nesting(&root)?;
         // A mount that somebody has detached lives on while it is in use, beside the next.
-        if self.get(&root).is_ok() && !trunkline_mount::is_mounted(&root)? {
+        if let Ok(detached) = self.get(&root)
+            && !trunkline_mount::is_mounted(&root)?
+        {
+            block_in_place(|| detached.end_maps());
             block_in_place(|| self.unmount(&root))?;
         }
         let mount = match self.get(&root) {
@@ -206,7 +214,6 @@ impl Mounts {
             }
             Ok(mount) => {
                 mount.set_source(source).await?;
-                mount.write_back_maps()?;
                 mount
             }
             Err(_) => {
@@ -307,6 +314,13 @@ impl From<Error> for Failure {
     fn from(error: Error) -> Self {
         let hint = match error {
             Error::Trunk(error) => return error.into(),
+            Error::UnsavedPages(_, ref cause) if matches!(&**cause, Error::Trunk(it) if it.is_retryable()) =>
+            {
+                return trunkline_protocol::Error::unavailable(error.to_string()).into();
+            }
+            Error::UnsavedPages(..) => {
+                "put that right and run the command again, or delete the file to give up the change"
+            }
             Error::NoFuse(_) => {
                 "`trunkline checkout DIR PATH...` needs no FUSE; a mount needs /dev/fuse, and root \
                  or fusermount3"

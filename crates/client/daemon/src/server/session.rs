@@ -224,7 +224,6 @@ impl Request<'_> {
             Prewarm => prewarm,
             GetDraftBase => get_draft_base,
             StartMount => start_mount,
-            CheckMountLayout => check_mount_layout,
             StopMount => stop_mount,
             MoveMount => move_mount,
             GetTouchedInMount => get_touched_in_mount,

@@ -9,9 +9,10 @@ use rustix::process::{getegid, geteuid};
 use trunkline_model::Mode;
 
 use super::inodes::Backing;
+use super::times::Times;
 use super::{Fetched, MergedTree};
 use crate::error::Attempt;
-use crate::limits::IO_BYTES;
+use crate::limits::{BLOCK_BYTES, IO_BYTES};
 use crate::upper::{kind_of, or_dot};
 
 pub(super) const FOLDER_PERMISSIONS: u32 = 0o755;
@@ -26,6 +27,20 @@ pub(super) fn permissions(mode: Mode) -> u32 {
 
 impl MergedTree {
     pub fn attributes(&self, number: INodeNo) -> io::Result<FileAttr> {
+        let mut shown = self.stored_attributes(number)?;
+        if let Some(log) = self.held.get(&number) {
+            (shown.mtime, shown.ctime) = (log.time, log.time);
+        }
+        // An upper folder's own size says nothing of the base's entries, and a copy-up would change it.
+        if shown.kind == fuser::FileType::Directory {
+            (shown.size, shown.blocks) = (BLOCK_BYTES, BLOCK_BYTES / 512);
+        } else if shown.kind == fuser::FileType::Symlink {
+            shown.blocks = 0;
+        }
+        Ok(shown)
+    }
+
+    fn stored_attributes(&self, number: INodeNo) -> io::Result<FileAttr> {
         let inode = self.inodes.get(number)?;
         let (kind, permissions, size) = match inode.backing {
             Backing::BaseFolder => (FileType::Directory, FOLDER_PERMISSIONS, 0),
@@ -37,9 +52,18 @@ impl MergedTree {
                 // The stored target may be an escaped one.
                 Some(stat) if kind == FileType::Symlink => {
                     let size = self.upper.read_symlink(&self.inodes.path(number)?)?.len() as u64;
-                    return Ok(FileAttr { size, ..attributes_from_stat(number, &stat) });
+                    return Ok(FileAttr {
+                        size,
+                        ..attributes_from_stat(number, &stat, self.upper_times(number, &stat))
+                    });
                 }
-                Some(stat) => return Ok(attributes_from_stat(number, &stat)),
+                Some(stat) => {
+                    return Ok(attributes_from_stat(
+                        number,
+                        &stat,
+                        self.upper_times(number, &stat),
+                    ));
+                }
                 // The inode has been removed. Only a regular file stays open after that.
                 None => (kind, FOLDER_PERMISSIONS, 0),
             },
@@ -47,11 +71,11 @@ impl MergedTree {
         Ok(FileAttr {
             ino: number,
             size,
-            blocks: size.div_ceil(512),
-            atime: inode.time,
-            mtime: inode.time,
-            ctime: inode.time,
-            crtime: inode.time,
+            blocks: size.next_multiple_of(BLOCK_BYTES) / 512,
+            atime: inode.times.mtime,
+            mtime: inode.times.mtime,
+            ctime: inode.times.ctime,
+            crtime: inode.times.ctime,
             kind: fuse_kind(kind),
             perm: permissions as u16,
             nlink: inode.links.len() as u32,
@@ -87,8 +111,9 @@ impl MergedTree {
         // Truncating to nothing need not fetch the old content.
         if to.size == Some(0) {
             self.copy_up_empty(number)?;
+            self.discard_held(number)?;
         }
-        self.copy_up(fetched, number)?;
+        self.prepare_for_change(fetched, number)?;
 
         let times =
             Timestamps { last_access: timespec(to.atime), last_modification: timespec(to.mtime) };
@@ -132,14 +157,13 @@ pub(super) fn system_time(seconds: i64, nanoseconds: u64) -> SystemTime {
     second.and_then(|it| it.checked_add(Duration::from_nanos(nanoseconds))).unwrap_or(UNIX_EPOCH)
 }
 
-fn attributes_from_stat(number: INodeNo, stat: &Stat) -> FileAttr {
-    let ctime = system_time(stat.st_ctime, stat.st_ctime_nsec);
+fn attributes_from_stat(number: INodeNo, stat: &Stat, Times { mtime, ctime }: Times) -> FileAttr {
     FileAttr {
         ino: number,
         size: stat.st_size as u64,
         blocks: stat.st_blocks as u64,
         atime: system_time(stat.st_atime, stat.st_atime_nsec),
-        mtime: system_time(stat.st_mtime, stat.st_mtime_nsec),
+        mtime,
         ctime,
         crtime: ctime,
         kind: fuse_kind(kind_of(stat)),

@@ -1,6 +1,4 @@
-//! Changing the tree: writing, making, removing and renaming, and the copy-up that comes first.
-//!
-//! A *copy-up* brings a file or folder of the base into the upper layer, and changes nothing visible.
+//! Changing the tree: writing, making, removing and renaming.
 //!
 //! A whiteout is written before the upper layer's file is removed. That file covers the base's path
 //! anyway, so a crash between the two steps leaves the old state visible.
@@ -13,18 +11,16 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::SystemTime;
 
-use fuser::{FileAttr, INodeNo, TimeOrNow};
-use rustix::fs::{self, AtFlags, FileType, OFlags, Timestamps};
+use fuser::{FileAttr, INodeNo};
+use rustix::fs::{self, AtFlags, FileType, OFlags};
 use rustix::io::Errno;
-use trunkline_model::{FileEntry, Mode, RepoPath, Selection, View};
+use trunkline_model::RepoPath;
 
-use super::attributes::{FOLDER_PERMISSIONS, permissions, timespec};
 use super::inodes::Backing;
-use super::{Fetched, MergedTree, backing_of, repo_path};
+use super::{Fetched, MergedTree, repo_path};
 use crate::error::Attempt;
-use crate::upper::{TemporaryFile, kind_of, or_dot};
+use crate::upper::or_dot;
 
 /// What to make. The kernel has checked that the name is free, and applied the umask.
 pub(crate) enum NewEntry {
@@ -46,6 +42,23 @@ impl MergedTree {
         Ok(data.len() as u32)
     }
 
+    /// Opens a regular file that is about to be changed.
+    pub fn writable(&mut self, fetched: &mut Fetched, number: INodeNo) -> Attempt<Arc<File>> {
+        self.prepare_for_change(fetched, number)?;
+        Ok(self.file(number)?)
+    }
+
+    pub(super) fn prepare_for_change(
+        &mut self,
+        fetched: &mut Fetched,
+        number: INodeNo,
+    ) -> Attempt<()> {
+        self.save_held(fetched, number)?;
+        self.copy_up(fetched, number)?;
+        self.note_change(number);
+        Ok(())
+    }
+
     pub fn make(
         &mut self,
         fetched: &mut Fetched,
@@ -55,7 +68,7 @@ impl MergedTree {
     ) -> Attempt<FileAttr> {
         let path = self.inodes.path(folder)?.join(name);
         if let NewEntry::HardLink(number) = new {
-            self.copy_up(fetched, *number)?;
+            self.prepare_for_change(fetched, *number)?;
         }
         self.copy_up_folder(folder)?;
         let number = match new {
@@ -82,6 +95,7 @@ impl MergedTree {
                 *number
             }
         };
+        self.note_change(folder);
         self.inodes.link(number, folder, name)?;
         self.inodes.count_lookup(number);
         Ok(self.attributes(number)?)
@@ -133,7 +147,7 @@ impl MergedTree {
     }
 
     /// Removes a file or an empty folder. The kernel has checked that it is the kind asked for.
-    pub fn remove(&mut self, fetched: &Fetched, folder: INodeNo, name: &OsStr) -> Attempt<()> {
+    pub fn remove(&mut self, fetched: &mut Fetched, folder: INodeNo, name: &OsStr) -> Attempt<()> {
         let number = self.child(fetched, folder, name)?.ok_or(Errno::NOENT)?;
         let path = self.inodes.path(folder)?.join(name);
         let covered = self.covered_path(fetched, &path)?;
@@ -148,15 +162,18 @@ impl MergedTree {
             (Backing::Upper(_), _) | (_, true) => {
                 fs::unlinkat(&self.upper, &path, AtFlags::empty())?
             }
-            (Backing::BaseFile(_) | Backing::BaseFolder, false) => self.mark_changed(folder)?,
+            (Backing::BaseFile(_) | Backing::BaseFolder, false) => {
+                self.touch_folder(path.parent().expect("it has been joined"))?
+            }
         }
+        [folder, number].into_iter().for_each(|it| self.note_change(it));
         self.inodes.unlink(folder, name);
         Ok(())
     }
 
     pub fn rename(
         &mut self,
-        fetched: &Fetched,
+        fetched: &mut Fetched,
         from: (INodeNo, &OsStr),
         to: (INodeNo, &OsStr),
     ) -> Attempt<()> {
@@ -165,9 +182,9 @@ impl MergedTree {
             (self.inodes.path(from.0)?.join(from.1), self.inodes.path(to.0)?.join(to.1));
         self.refuse_across_fence(&old, &new)?;
         let covered = self.covered_path(fetched, &old)?;
-        if let Some(replaced) = self.child(fetched, to.0, to.1)? {
-            self.prepare_for_removal(fetched, replaced)?;
-        }
+        self.save_held_at(fetched, &old)?;
+        let replaced = self.child(fetched, to.0, to.1)?;
+        replaced.map(|it| self.prepare_for_removal(fetched, it)).transpose()?;
         self.copy_up_as_stubs(fetched, number)?;
         // Unsynced folders beneath the renamed one are listed under paths that are about to be wrong.
         self.unsynced.everything |= self.unsynced.folders.iter().any(|it| it.starts_with(&old));
@@ -177,6 +194,9 @@ impl MergedTree {
         self.inodes.unlink(to.0, to.1);
         self.inodes.link(number, to.0, to.1)?;
         self.inodes.unlink(from.0, from.1);
+        [number, from.0, to.0].into_iter().chain(replaced).for_each(|it| self.note_change(it));
+        // The files in a folder keep their times, so only their numbers tell them from the old ones.
+        self.has_unsynced_numbers |= self.is_folder(number)?;
         Ok(())
     }
 
@@ -184,7 +204,7 @@ impl MergedTree {
     /// hold for a folder, which shows the base's folder of the same name.
     pub fn exchange(
         &mut self,
-        fetched: &Fetched,
+        fetched: &mut Fetched,
         one: (INodeNo, &OsStr),
         other: (INodeNo, &OsStr),
     ) -> Attempt<()> {
@@ -196,13 +216,16 @@ impl MergedTree {
         let (from, to) =
             (self.inodes.path(one.0)?.join(one.1), self.inodes.path(other.0)?.join(other.1));
         self.refuse_across_fence(&from, &to)?;
+        [first, second].into_iter().try_for_each(|it| self.save_held(fetched, it))?;
         self.copy_up_as_stubs(fetched, first)?;
         self.copy_up_as_stubs(fetched, second)?;
         fs::renameat_with(&self.upper, from, &self.upper, to, fs::RenameFlags::EXCHANGE)?;
         self.inodes.unlink(one.0, one.1);
         self.inodes.unlink(other.0, other.1);
         self.inodes.link(first, other.0, other.1)?;
-        Ok(self.inodes.link(second, one.0, one.1)?)
+        self.inodes.link(second, one.0, one.1)?;
+        [first, second, one.0, other.0].into_iter().for_each(|it| self.note_change(it));
+        Ok(())
     }
 
     /// Fails as the kernel would if the fenced folders were mount points.
@@ -220,10 +243,15 @@ impl MergedTree {
     }
 
     /// Checks that a folder is empty, and keeps a file open for any program that has it open.
-    fn prepare_for_removal(&mut self, fetched: &Fetched, number: INodeNo) -> Attempt<()> {
+    fn prepare_for_removal(&mut self, fetched: &mut Fetched, number: INodeNo) -> Attempt<()> {
         if self.is_folder(number)? && !self.listing(fetched, number)?.is_empty() {
             return Err(Errno::NOTEMPTY.into());
         }
+        // Held pages go with the file's last name.
+        if self.held.contains_key(&number) && self.attributes(number)?.nlink > 1 {
+            self.save_held(fetched, number)?;
+        }
+        self.held.get_mut(&number).map(|log| log.erase()).transpose()?;
         let inode = self.inodes.get(number)?;
         if inode.backing == Backing::Upper(FileType::RegularFile) && inode.links.len() == 1 {
             self.inodes.get_mut(number)?.orphan = Some(self.file(number)?);
@@ -236,191 +264,5 @@ impl MergedTree {
             self.inodes.get(number)?.backing,
             Backing::BaseFolder | Backing::Upper(FileType::Directory)
         ))
-    }
-
-    /// Sets the mtime of an upper folder whose entries have changed only in the base.
-    pub(super) fn mark_changed(&self, folder: INodeNo) -> Result<(), Errno> {
-        let now = timespec(Some(TimeOrNow::Now));
-        let times = Timestamps { last_access: now, last_modification: now };
-        let path = self.inodes.path(folder)?;
-        fs::utimensat(&self.upper, or_dot(&path), &times, AtFlags::SYMLINK_NOFOLLOW)
-    }
-}
-
-/// A file or folder that only the base has, and that is about to be renamed.
-struct BaseOnlyEntry {
-    path: PathBuf,
-    backing: Backing,
-    inode: Option<INodeNo>,
-}
-
-impl MergedTree {
-    pub(super) fn copy_up(&mut self, fetched: &mut Fetched, number: INodeNo) -> Attempt<()> {
-        match self.inodes.get(number)?.backing {
-            Backing::Upper(_) => {}
-            Backing::BaseFolder => self.copy_up_folder(number)?,
-            Backing::BaseFile(file) => {
-                let copy = fetched.take_copy(file)?;
-                self.install(number, &file, copy)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Copies a file up without its content.
-    pub(super) fn copy_up_empty(&mut self, number: INodeNo) -> io::Result<()> {
-        let Backing::BaseFile(file) = self.inodes.get(number)?.backing else { return Ok(()) };
-        let copy = self.upper.temporary();
-        copy.create()?;
-        self.install(number, &file, copy)
-    }
-
-    /// Opens a regular file for writing, after copying it up.
-    pub fn writable(&mut self, fetched: &mut Fetched, number: INodeNo) -> Attempt<Arc<File>> {
-        self.copy_up(fetched, number)?;
-        Ok(self.file(number)?)
-    }
-
-    /// Copies up a folder and the folders above it, without their files.
-    pub(super) fn copy_up_folder(&mut self, number: INodeNo) -> io::Result<()> {
-        let mut base_only = Vec::new();
-        let mut next = number;
-        while self.inodes.get(next)?.backing == Backing::BaseFolder {
-            base_only.push((next, self.inodes.path(next)?));
-            next = self.inodes.get(next)?.links[0].0;
-        }
-        for (number, path) in base_only.into_iter().rev() {
-            self.upper.make_folder(&path, FOLDER_PERMISSIONS)?;
-            self.unsynced.add(path.parent().unwrap_or(&path));
-            self.inodes.get_mut(number)?.backing = Backing::Upper(FileType::Directory);
-        }
-        Ok(())
-    }
-
-    /// Prepares a file, or a folder with all that is beneath it, to be renamed in the upper layer.
-    /// The base's files get stubs, so no content is fetched.
-    pub(super) fn copy_up_as_stubs(&mut self, fetched: &Fetched, number: INodeNo) -> Attempt<()> {
-        let inode = self.inodes.get(number)?;
-        let (folder, base_only) = match inode.backing {
-            Backing::BaseFolder | Backing::Upper(FileType::Directory) => {
-                (number, self.base_only_beneath(fetched, number)?)
-            }
-            backing @ Backing::BaseFile(_) if !inode.has_stub => {
-                let path = self.inodes.path(number)?;
-                (inode.links[0].0, vec![BaseOnlyEntry { path, backing, inode: Some(number) }])
-            }
-            _ => return Ok(()),
-        };
-        self.copy_up_folder(folder)?;
-        for BaseOnlyEntry { path, backing, inode } in base_only {
-            let inode = inode.map(|it| self.inodes.get_mut(it)).transpose()?;
-            if let Backing::BaseFile(file) = backing {
-                self.upper.make_stub(&path, &file)?;
-                self.unsynced.add(path.parent().unwrap_or(&path));
-                let time = inode.map_or(self.times.of(path.as_os_str().as_bytes()), |inode| {
-                    inode.has_stub = true;
-                    inode.time
-                });
-                self.set_times(&path, time)?;
-            } else {
-                self.upper.make_folder(&path, FOLDER_PERMISSIONS)?;
-                self.unsynced.add(path.parent().unwrap_or(&path));
-                inode.into_iter().for_each(|it| it.backing = Backing::Upper(FileType::Directory));
-            }
-        }
-        Ok(())
-    }
-
-    /// Lists what a rename of the folder `top` must copy up. Each folder comes before its entries.
-    fn base_only_beneath(&self, fetched: &Fetched, top: INodeNo) -> Attempt<Vec<BaseOnlyEntry>> {
-        let path = self.inodes.path(top)?;
-        if let Some(folder) = repo_path(&path).filter(|it| self.whiteouts.covering(it).is_none()) {
-            // Asks for the tree nodes a level at a time, where the walk below would ask one by one.
-            let (all, start) = (Selection::from(vec![folder]), Default::default());
-            self.base.changes_since(fetched, &View::default(), &all, &start, usize::MAX)?;
-        }
-        let is_upper = self.inodes.get(top)?.backing != Backing::BaseFolder;
-        let (mut base_only, mut folders) = (Vec::new(), vec![(path, Some(top), is_upper)]);
-        while let Some((folder, number, is_upper)) = folders.pop() {
-            for (name, found) in self.base_entries(fetched, &folder)? {
-                let (path, backing) = (folder.join(&name), backing_of(found));
-                let inode = number.and_then(|number| self.inodes.child(number, &name));
-                let in_upper = if is_upper { self.upper.stat(&path)? } else { None };
-                if backing == Backing::BaseFolder
-                    && in_upper.is_none_or(|it| kind_of(&it) == FileType::Directory)
-                {
-                    folders.push((path.clone(), inode, in_upper.is_some()));
-                }
-                if in_upper.is_none() {
-                    base_only.push(BaseOnlyEntry { path, backing, inode });
-                }
-            }
-        }
-        Ok(base_only)
-    }
-
-    fn install(
-        &mut self,
-        number: INodeNo,
-        file: &FileEntry,
-        copy: TemporaryFile,
-    ) -> io::Result<()> {
-        let inode = self.inodes.get(number)?;
-        assert_eq!(
-            inode.backing,
-            Backing::BaseFile(*file),
-            "a copy must not replace the user's edits"
-        );
-        let time = inode.time;
-        let kind = if let Ok(path) = self.inodes.path(number) {
-            self.copy_up_folder(inode.links[0].0)?;
-            self.put_file(&path, file, &copy, time)?
-        } else if inode.is_superseded {
-            // The program has opened the file before a pull, and nobody would ever see this write.
-            return Err(Errno::STALE.into());
-        } else {
-            // The file was removed or replaced while a program had it open.
-            let kind = self.apply_shown_attributes(&copy, file, time)?;
-            self.inodes.get_mut(number)?.orphan = Some(Arc::new(self.upper.open_file(&copy.path)?));
-            kind
-        };
-        let inode = self.inodes.get_mut(number)?;
-        (inode.backing, inode.has_stub) = (Backing::Upper(kind), false);
-        Ok(())
-    }
-
-    fn put_file(
-        &mut self,
-        path: &Path,
-        file: &FileEntry,
-        copy: &TemporaryFile,
-        time: SystemTime,
-    ) -> io::Result<FileType> {
-        let kind = self.apply_shown_attributes(copy, file, time)?;
-        self.upper.add_despite_permissions(path, || {
-            fs::renameat(&self.upper, &copy.path, &self.upper, path)
-        })?;
-        self.unsynced.add(path.parent().unwrap_or(path));
-        Ok(kind)
-    }
-
-    fn set_times(&self, path: &Path, time: SystemTime) -> io::Result<()> {
-        let time = timespec(Some(TimeOrNow::SpecificTime(time)));
-        let times = Timestamps { last_access: time, last_modification: time };
-        Ok(fs::utimensat(&self.upper, path, &times, AtFlags::SYMLINK_NOFOLLOW)?)
-    }
-
-    /// Gives a copy the mode and time that its file has been shown with.
-    fn apply_shown_attributes(
-        &self,
-        copy: &TemporaryFile,
-        file: &FileEntry,
-        time: SystemTime,
-    ) -> io::Result<FileType> {
-        self.set_times(&copy.path, time)?;
-        if file.mode == Mode::Symlink {
-            return Ok(FileType::Symlink);
-        }
-        self.upper.set_mode(&copy.path, permissions(file.mode)).map(|()| FileType::RegularFile)
     }
 }

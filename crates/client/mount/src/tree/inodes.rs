@@ -1,14 +1,9 @@
 //! The files and folders that the kernel knows by number.
-//!
-//! Programs such as `tar` compare inode numbers, so a file must keep its number when the kernel
-//! forgets it. An inode's *natural* number is a hash of its folder's number and its name, which the
-//! next lookup computes again. An inode that has any other number, as after a rename, stays in memory
-//! for as long as it has a name.
 
 use std::collections::HashMap;
 use std::ffi::{OsStr, OsString};
 use std::fs::File;
-use std::os::unix::ffi::OsStrExt;
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -17,11 +12,10 @@ use fuser::INodeNo;
 use rustix::fs::FileType;
 use rustix::io::Errno;
 use trunkline_model::FileEntry;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// Natural numbers start here, and stay below 2^53, which JavaScript can hold. Spare numbers count up
-/// from the root's.
-const NATURAL_NUMBER_MIN: u64 = 1 << 52;
+use super::numbers::{Numbers, Place};
+use super::times::Times;
+use crate::upper::UpperLayer;
 
 /// Where an inode's data is.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -30,6 +24,15 @@ pub(crate) enum Backing {
     BaseFolder,
     /// An upper folder also shows the base's folder of the same path.
     Upper(FileType),
+}
+
+impl Backing {
+    pub fn base_file(self) -> Option<FileEntry> {
+        match self {
+            Backing::BaseFile(file) => Some(file),
+            _ => None,
+        }
+    }
 }
 
 /// A folder's names, each with its `readdir` offset, in the order of those.
@@ -41,10 +44,10 @@ pub(crate) struct Inode {
     pub links: Vec<(INodeNo, OsString)>,
     /// Whether this file of the base has a stub in the upper layer.
     pub has_stub: bool,
-    /// Whether a move of the base has taken this file's name away.
-    pub is_superseded: bool,
-    /// The times of a file of the base.
-    pub time: SystemTime,
+    /// The path that a move of the base has taken away from this file.
+    pub superseded_at: Option<PathBuf>,
+    /// The times of a file or folder of the base.
+    pub times: Times,
     /// Keeps a removed file usable for the programs that have it open.
     pub orphan: Option<Arc<File>>,
     /// Kept from the first page of a `readdir` to the last.
@@ -55,7 +58,7 @@ pub(crate) struct Inode {
     pub read_bytes: u64,
     children: HashMap<OsString, INodeNo>,
     /// How many references the kernel holds.
-    lookups: u64,
+    pub lookups: u64,
     /// The upper layer's own number for a file with several links.
     shared_as: Option<u64>,
 }
@@ -63,22 +66,17 @@ pub(crate) struct Inode {
 pub(crate) struct Inodes {
     table: HashMap<INodeNo, Inode>,
     by_upper_number: HashMap<u64, INodeNo>,
-    /// The last number that was given to an inode whose natural number was in use.
-    last_spare: u64,
-}
-
-fn natural_number(folder: INodeNo, name: &OsStr) -> INodeNo {
-    INodeNo(NATURAL_NUMBER_MIN + xxh3_64_with_seed(name.as_bytes(), folder.0) % NATURAL_NUMBER_MIN)
+    pub(super) numbers: Numbers,
 }
 
 impl Inode {
-    fn new(backing: Backing, time: SystemTime) -> Self {
+    fn new(backing: Backing, times: Times) -> Self {
         Inode {
             backing,
             links: Vec::new(),
             has_stub: false,
-            is_superseded: false,
-            time,
+            superseded_at: None,
+            times,
             orphan: None,
             listing: None,
             miss_count: 0,
@@ -88,21 +86,14 @@ impl Inode {
             shared_as: None,
         }
     }
-
-    /// Whether nothing refers to the inode, and no later lookup needs it to find its number.
-    fn can_be_dropped(&self, number: INodeNo) -> bool {
-        let is_natural = |(folder, name): &(INodeNo, OsString)| {
-            self.shared_as.is_none() && natural_number(*folder, name) == number
-        };
-        self.lookups == 0 && self.children.is_empty() && self.links.iter().all(is_natural)
-    }
 }
 
 impl Inodes {
-    pub fn new() -> Self {
-        let root = Inode::new(Backing::Upper(FileType::Directory), SystemTime::UNIX_EPOCH);
+    pub fn open(upper: &UpperLayer) -> io::Result<Self> {
+        let times = Times::both(SystemTime::UNIX_EPOCH);
+        let root = Inode::new(Backing::Upper(FileType::Directory), times);
         let table = HashMap::from([(INodeNo::ROOT, root)]);
-        Inodes { table, by_upper_number: HashMap::new(), last_spare: INodeNo::ROOT.0 }
+        Ok(Inodes { table, by_upper_number: HashMap::new(), numbers: Numbers::open(upper)? })
     }
 
     pub fn get(&self, number: INodeNo) -> Result<&Inode, Errno> {
@@ -125,10 +116,7 @@ impl Inodes {
 
     /// The files of the base that the kernel knows.
     pub fn base_files(&self) -> impl Iterator<Item = (INodeNo, FileEntry)> {
-        self.table.iter().filter_map(|(number, inode)| match inode.backing {
-            Backing::BaseFile(file) => Some((*number, file)),
-            _ => None,
-        })
+        self.table.iter().filter_map(|(number, inode)| Some((*number, inode.backing.base_file()?)))
     }
 
     /// The inode at a path, if the kernel knows it.
@@ -147,26 +135,40 @@ impl Inodes {
         Ok(names.into_iter().rev().collect())
     }
 
-    /// Makes the inode that is about to be linked at this name in this folder.
-    pub fn add(
-        &mut self,
-        (folder, name): (INodeNo, &OsStr),
-        backing: Backing,
-        time: SystemTime,
-    ) -> INodeNo {
-        let mut number = natural_number(folder, name);
-        // The name's previous inode may have been renamed, or may still be open.
-        if self.table.contains_key(&number) {
-            self.last_spare += 1;
-            number = INodeNo(self.last_spare);
-        }
-        self.table.insert(number, Inode::new(backing, time));
+    /// Whether a program may ever have seen what is at this path.
+    pub fn has_shown(&self, path: &Path) -> bool {
+        path.iter()
+            .try_fold(INodeNo::ROOT, |folder, name| self.numbers.at((folder, name)))
+            .is_some()
+    }
+
+    /// The number of what is at `path`, whether or not the kernel knows it.
+    pub fn number_at(&mut self, path: &Path) -> INodeNo {
+        path.iter().fold(INodeNo::ROOT, |folder, name| {
+            let number =
+                self.child(folder, name).unwrap_or_else(|| self.number_for((folder, name)));
+            self.numbers.assign((folder, name), number);
+            number
+        })
+    }
+
+    /// The number for a place that has no inode. A file that has lost its name may still be open, and
+    /// keeps its number meanwhile.
+    fn number_for(&self, place: Place<'_>) -> INodeNo {
+        let mut numbers = self.numbers.at(place).into_iter().chain(self.numbers.free(place));
+        numbers.find(|number| !self.table.contains_key(number)).expect("they never end")
+    }
+
+    /// Makes the inode that is about to be linked at this place.
+    pub fn add(&mut self, place: Place<'_>, backing: Backing, times: Times) -> INodeNo {
+        let number = self.number_for(place);
+        self.table.insert(number, Inode::new(backing, times));
         number
     }
 
     /// Like [`Self::add`], for an inode of the upper layer, which has its times there.
-    pub fn add_upper(&mut self, place: (INodeNo, &OsStr), kind: FileType) -> INodeNo {
-        self.add(place, Backing::Upper(kind), SystemTime::UNIX_EPOCH)
+    pub fn add_upper(&mut self, place: Place<'_>, kind: FileType) -> INodeNo {
+        self.add(place, Backing::Upper(kind), Times::both(SystemTime::UNIX_EPOCH))
     }
 
     /// The inode of a file with several links, if the kernel knows it by another name already.
@@ -191,6 +193,7 @@ impl Inodes {
         assert_ne!(number, INodeNo::ROOT, "the root has no name");
         self.get_mut(folder)?.children.insert(name.to_owned(), number);
         self.get_mut(number)?.links.push((folder, name.to_owned()));
+        self.numbers.assign((folder, name), number);
         Ok(())
     }
 
@@ -200,6 +203,7 @@ impl Inodes {
         let (mut names, mut nameless) = (vec![(folder, name.to_owned())], Vec::new());
         while let Some(link) = names.pop() {
             let number = self.table.get_mut(&link.0)?.children.remove(&link.1)?;
+            self.numbers.release((link.0, &link.1));
             let inode = self.table.get_mut(&number)?;
             inode.links.retain(|other| *other != link);
             if inode.links.is_empty() && inode.orphan.is_none() {
@@ -209,7 +213,7 @@ impl Inodes {
                 nameless.push(number);
             }
         }
-        // The kernel sends no `forget` for an inode that was kept only for its number.
+        // The kernel sends no `forget` for an inode that it has never looked up.
         nameless.into_iter().for_each(|number| self.forget(number, 0));
         Some(top)
     }
@@ -224,7 +228,7 @@ impl Inodes {
         self.table.entry(number).and_modify(|it| it.lookups = it.lookups.saturating_sub(lookups));
         let mut candidates = vec![number];
         while let Some(number) = candidates.pop() {
-            let is_unused = |inode: &Inode| inode.can_be_dropped(number);
+            let is_unused = |inode: &Inode| inode.lookups == 0 && inode.children.is_empty();
             if number == INodeNo::ROOT || !self.table.get(&number).is_some_and(is_unused) {
                 continue;
             }

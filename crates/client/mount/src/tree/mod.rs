@@ -5,16 +5,21 @@
 
 mod attributes;
 mod change;
+mod copy_up;
+mod held;
 mod inodes;
+mod journal;
 mod list;
+mod numbers;
 mod rebase;
+mod restamp;
 #[cfg(test)]
 mod tests;
 mod times;
 mod whiteouts;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
@@ -27,14 +32,17 @@ use rustix::io::Errno;
 use trunkline_model::{FileEntry, Mode, PathEntry, RepoPath, TreeId, TreeNode, TreeSource, View};
 
 use self::inodes::{Backing, Inodes};
+use self::journal::Journal;
 use self::whiteouts::Whiteouts;
 use crate::error::{Attempt, AttemptError};
 use crate::limits::{NAME_BYTES_MAX, OPEN_FILES_MAX, READ_AHEAD_INTERVAL_BYTES};
+use crate::page_log::PageLog;
 use crate::upper::{PRIVATE_FOLDER, TemporaryFile, UnsyncedFolders, UpperLayer, kind_of};
 
 pub(crate) use attributes::fuse_kind;
 pub(crate) use change::NewEntry;
-pub(crate) use rebase::BaseMove;
+pub(crate) use held::Pages;
+pub(crate) use rebase::{BaseMove, StaleName};
 pub(crate) use times::BaseTimes;
 #[cfg(feature = "fuzzing")]
 pub use whiteouts::hidden_by;
@@ -50,6 +58,11 @@ pub(crate) struct Fetched {
 impl Fetched {
     pub fn new(cached_trees: Arc<dyn TreeSource + Send + Sync>) -> Self {
         Fetched { cached_trees, trees: HashMap::new(), copies: HashMap::new() }
+    }
+
+    /// For an operation that looks only at the upper layer.
+    fn nothing() -> Self {
+        Fetched::new(Arc::new(HashMap::new()))
     }
 
     fn take_copy(&mut self, file: FileEntry) -> Attempt<TemporaryFile> {
@@ -75,6 +88,10 @@ pub(crate) struct MergedTree {
     /// The trunk at one number.
     pub base: Arc<View>,
     pub times: BaseTimes,
+    /// The ctimes to show in place of the upper layer's own. See [`times`].
+    ctimes: Journal,
+    /// Whether a folder has been renamed since the inode numbers were last synced.
+    has_unsynced_numbers: bool,
     whiteouts: Whiteouts,
     pub inodes: Inodes,
     pub unsynced: UnsyncedFolders,
@@ -86,7 +103,11 @@ pub(crate) struct MergedTree {
     /// Set once the upper layer may belong to another mount, or be removed. Every operation then fails.
     pub is_stopped: bool,
     /// The files for which the kernel has sent pages of memory maps, since those were last asked for.
-    pub written_back: HashSet<INodeNo>,
+    written_back: HashSet<INodeNo>,
+    /// The pages of memory maps that the upper layer does not have yet. See [`held`].
+    held: HashMap<INodeNo, PageLog>,
+    /// Names of which the kernel has yet to be told, each with its folder.
+    unannounced: Vec<(INodeNo, OsString)>,
     /// The kernel reports no `open`, so files are opened on demand and kept open for a while.
     open_files: HashMap<INodeNo, Arc<File>>,
 }
@@ -110,19 +131,33 @@ fn backing_of(found: PathEntry) -> Backing {
 
 impl MergedTree {
     pub fn new(upper: UpperLayer, base: Arc<View>, times: BaseTimes) -> io::Result<Self> {
-        Ok(MergedTree {
+        let mut tree = MergedTree {
             whiteouts: Whiteouts::open(&upper)?,
+            inodes: Inodes::open(&upper)?,
+            ctimes: Journal::open(&upper, times::CTIME_JOURNAL)?,
+            has_unsynced_numbers: false,
             upper,
             base,
             times,
-            inodes: Inodes::new(),
             unsynced: UnsyncedFolders::default(),
             bypassed: HashSet::new(),
             fenced: HashSet::new(),
             is_stopped: false,
             written_back: HashSet::new(),
+            held: HashMap::new(),
+            unannounced: Vec::new(),
             open_files: HashMap::new(),
-        })
+        };
+        tree.resume_holding()?;
+        Ok(tree)
+    }
+
+    /// Call this before a program learns the outcome of an operation, so that the next server shows the
+    /// same numbers and times. On a full disk they wait in memory.
+    pub fn write_journals(&mut self) {
+        // A moved file that has lost its number must not keep its ctime, or it could pass for another.
+        let numbers = self.inodes.numbers.journal.write(&self.upper);
+        let _ = numbers.and_then(|()| self.ctimes.write(&self.upper));
     }
 
     /// What the base has at `path`, unless that has been deleted.
@@ -163,8 +198,11 @@ impl MergedTree {
         Ok(attributes)
     }
 
-    /// Whether the folder shows this name.
+    /// Whether the folder shows this name. A deleted folder shows none.
     pub fn has_entry(&mut self, fetched: &Fetched, folder: INodeNo, name: &OsStr) -> Attempt<bool> {
+        if self.inodes.path(folder).is_err() {
+            return Ok(false);
+        }
         let child = self.child(fetched, folder, name)?;
         Ok(child.inspect(|child| self.inodes.forget(*child, 0)).is_some())
     }
@@ -190,8 +228,7 @@ impl MergedTree {
             Some(stat) => self.inode_of_upper((folder, name), &path, &stat)?,
             None => match self.in_base(fetched, &path)? {
                 Some(found) => {
-                    let time = self.times.of(path.as_os_str().as_bytes());
-                    self.inodes.add((folder, name), backing_of(found), time)
+                    self.inodes.add((folder, name), backing_of(found), self.times.of(&path))
                 }
                 None => return Ok(None),
             },
@@ -207,9 +244,10 @@ impl MergedTree {
         stat: &Stat,
     ) -> io::Result<INodeNo> {
         if let Some(file) = self.upper.stub(path, stat)? {
-            let time = attributes::system_time(stat.st_mtime, stat.st_mtime_nsec);
-            let number = self.inodes.add(place, Backing::BaseFile(file), time);
-            self.inodes.get_mut(number)?.has_stub = true;
+            let number = self.inodes.add(place, Backing::BaseFile(file), self.times.of(path));
+            let times = self.upper_times(number, stat);
+            let inode = self.inodes.get_mut(number)?;
+            (inode.has_stub, inode.times) = (true, times);
             return Ok(number);
         }
         Ok(self.inodes.sharing(stat.st_ino).unwrap_or_else(|| {
@@ -223,14 +261,13 @@ impl MergedTree {
 
     /// The entry of a file that is known to be a landed one, wherever it has been moved.
     pub fn landed_file(&self, path: &Path) -> Option<FileEntry> {
-        match self.inodes.get(self.inodes.at(path)?).ok()?.backing {
-            Backing::BaseFile(file) => Some(file),
-            _ => None,
-        }
+        let number = self.inodes.at(path).filter(|number| !self.held.contains_key(number))?;
+        self.inodes.get(number).ok()?.backing.base_file()
     }
 
     pub fn forget(&mut self, number: INodeNo, lookups: u64) {
         self.inodes.forget(number, lookups);
+        self.discard_held_if_unused(number);
         self.open_files.remove(&number);
         self.written_back.remove(&number);
     }
@@ -290,7 +327,7 @@ impl MergedTree {
     /// Opens what an `fsync` of the inode must sync. A file of the base needs no sync.
     pub fn open_for_sync(&mut self, number: INodeNo) -> io::Result<Option<Arc<File>>> {
         Ok(match (self.inodes.get(number)?.backing, self.inodes.path(number)) {
-            (Backing::Upper(FileType::RegularFile), _) => Some(self.file(number)?),
+            (Backing::Upper(FileType::RegularFile), _) => Some(self.file_to_read(number)?),
             (Backing::Upper(FileType::Directory), Ok(path)) => {
                 Some(Arc::new(self.upper.open_folder(&path)?.into()))
             }
@@ -298,9 +335,13 @@ impl MergedTree {
         })
     }
 
-    /// Takes what the next `fsync` must sync besides its own inode: folders, and the whiteout journal.
-    pub fn take_unsynced(&mut self) -> (UnsyncedFolders, Option<Arc<File>>) {
-        (std::mem::take(&mut self.unsynced), self.whiteouts.take_unsynced())
+    /// Takes what the next `fsync` must sync besides its own inode: folders, and journals.
+    pub fn take_unsynced(&mut self) -> (UnsyncedFolders, Vec<Arc<File>>) {
+        let mut journals = Vec::from_iter(self.whiteouts.take_unsynced());
+        if std::mem::take(&mut self.has_unsynced_numbers) {
+            journals.extend(self.inodes.numbers.journal.file(&self.upper));
+        }
+        (std::mem::take(&mut self.unsynced), journals)
     }
 
     /// Hides the base at the present paths of the bypassed folders, and gives those paths. They change

@@ -6,10 +6,10 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use fuser::INodeNo;
 use rustix::fs::{self, AtFlags, FileType};
+use rustix::process::{getegid, geteuid};
 use trunkline_model::{
     FileChange, FileEntry, Mode, Name, PathEntry, RepoPath, Selection, TreeId, View,
     identify_content,
@@ -17,6 +17,7 @@ use trunkline_model::{
 
 use super::attributes::{permissions, system_time};
 use super::inodes::Backing;
+use super::times::BaseTimes;
 use super::{Fetched, MergedTree, backing_of, disk_path, repo_path};
 use crate::error::Attempt;
 use crate::upper::kind_of;
@@ -26,7 +27,7 @@ use crate::upper::kind_of;
 pub(crate) struct BaseMove {
     /// The names, each in a folder, for which the kernel may have cached a wrong answer.
     pub stale_names: HashMap<(INodeNo, OsString), StaleName>,
-    /// Folders whose entries may differ.
+    /// Folders whose entries or times may differ.
     pub stale_folders: HashSet<INodeNo>,
     /// Upper files that equalled the new base, and are now read from the base.
     pub dropped_copies: Vec<FileEntry>,
@@ -44,6 +45,15 @@ pub(crate) struct StaleName {
     pub path: RepoPath,
     /// The inode that had the name, if the kernel knew one.
     pub old_inode: Option<INodeNo>,
+    /// Whether that inode is a folder. Without an inode, whether a changed file lies beneath the name.
+    pub is_folder: bool,
+}
+
+impl StaleName {
+    /// The inode of the folder that has lost this name, if the kernel knew one.
+    pub fn deleted_folder(&self) -> Option<INodeNo> {
+        self.old_inode.filter(|_| self.is_folder)
+    }
 }
 
 impl MergedTree {
@@ -107,7 +117,11 @@ impl MergedTree {
     ) -> Attempt<BaseMove> {
         // All missing tree nodes are collected, so that one round trip fetches a whole level.
         let mut missing = Vec::new();
-        let mut moved = self.find_stale_names(fetched, new, changes, &mut missing)?;
+        let old = self.base.clone();
+        // Lands may have changed a file and changed it back.
+        let differs = |it: &&FileChange| self.known_file(fetched, &old, &it.path) != Some(it.file);
+        let differing = Vec::from_iter(changes.iter().filter(differs));
+        let mut moved = self.find_stale_names(fetched, new, &differing, &mut missing)?;
         // A whiteout of a path that the new base lacks would hide a later land's file there.
         let bypassed = self.hide_bypassed()?;
         let mut revealed = BTreeSet::new();
@@ -126,27 +140,21 @@ impl MergedTree {
             changes.iter().filter(|it| self.is_redundant(it).unwrap_or(false)).collect();
         revealed
             .extend(redundant.iter().filter_map(|it| self.whiteouts.covering(&it.path)).cloned());
+        // The times come first, because they depend on what the whiteouts have hidden so far.
+        moved.stale_folders.extend(self.restamp(fetched, [&old, new], differing));
         self.whiteouts.reveal(&self.upper, &revealed)?;
-        let now = SystemTime::now();
-        for change in changes {
-            if !self.has_same_content(fetched, change) {
-                self.times.note_change(&change.path, now);
-            }
-        }
         self.base = new.clone();
         // No other inode may get one of these numbers before the kernel has been told of it.
         moved.inodes().for_each(|number| self.inodes.count_lookup(number));
-        for (folder, name) in moved.stale_names.keys() {
-            if let Some(number) = self.inodes.unlink(*folder, name) {
-                self.inodes.get_mut(number)?.is_superseded = true;
+        for ((folder, name), stale) in &moved.stale_names {
+            self.inodes.unlink(*folder, name);
+            if let Some(number) = stale.old_inode.filter(|_| !stale.is_folder) {
+                self.inodes.get_mut(number)?.superseded_at =
+                    Some(disk_path(&stale.path).to_owned());
             }
         }
         for folder in &moved.stale_folders {
-            let inode = self.inodes.get_mut(*folder)?;
-            (inode.time, inode.listing) = (now, None);
-            if inode.backing == Backing::Upper(FileType::Directory) {
-                let _ = self.mark_changed(*folder);
-            }
+            self.inodes.get_mut(*folder)?.listing = None;
         }
         // Dropping copies only keeps `status` quick, so a copy that cannot be dropped stays.
         moved.dropped_copies = redundant
@@ -160,24 +168,12 @@ impl MergedTree {
         moved.inodes().for_each(|number| self.forget(number, 1));
     }
 
-    /// Whether the present base is known to have this content already, as it has if lands have changed
-    /// only the mode, or have changed the file and changed it back. Nothing is fetched for this.
-    fn has_same_content(&self, fetched: &Fetched, FileChange { path, file }: &FileChange) -> bool {
-        let known = self.inodes.at(disk_path(path)).and_then(|number| self.inodes.get(number).ok());
-        let old = match known.map(|inode| (inode.backing, inode.has_stub)) {
-            Some((Backing::BaseFile(old), false)) => Some(old),
-            _ => self.base.find(fetched, path).ok().flatten().and_then(PathEntry::file),
-        };
-        let data = |file: FileEntry| (file.content, file.mode == Mode::Symlink);
-        old.is_some() && old.map(data) == file.map(data)
-    }
-
     /// Follows each changed path down through the folders that the kernel knows.
     fn find_stale_names(
         &self,
         fetched: &Fetched,
         new: &View,
-        changes: &[FileChange],
+        changes: &[&FileChange],
         missing: &mut Vec<TreeId>,
     ) -> Attempt<BaseMove> {
         let (mut moved, mut checked_folders) = (BaseMove::default(), HashSet::new());
@@ -206,7 +202,10 @@ impl MergedTree {
                     }
                 };
                 if is_stale {
-                    let stale = || StaleName { path: path(), old_inode: child };
+                    let is_folder = inode.map_or(prefix != change.path.as_bytes(), |inode| {
+                        inode.backing == Backing::BaseFolder
+                    });
+                    let stale = || StaleName { path: path(), old_inode: child, is_folder };
                     moved.stale_names.entry((folder, name.to_owned())).or_insert_with(stale);
                     moved.stale_folders.insert(folder);
                 }
@@ -234,6 +233,10 @@ impl MergedTree {
         }
         let path = upper_path(path.as_bytes());
         let Some(stat) = self.upper.stat(path)? else { return Ok(false) };
+        let has_held_pages = self.inodes.at(path).is_some_and(|it| self.held.contains_key(&it));
+        if has_held_pages || !BaseTimes::can_hold(system_time(stat.st_mtime, stat.st_mtime_nsec)) {
+            return Ok(false);
+        }
         if let Some(moved) = self.upper.stub(path, &stat)? {
             return Ok(moved == file);
         }
@@ -242,23 +245,26 @@ impl MergedTree {
         Ok(!file.is_chunked()
             && matches!(file.mode, Mode::File | Mode::Exec)
             && (stat.st_mode, stat.st_nlink, stat.st_size) == expected
+            && (stat.st_uid, stat.st_gid) == (geteuid().as_raw(), getegid().as_raw())
             && identify_content(self.upper.open_file(path)?, file.mode)? == file)
     }
 
-    /// Makes a file be read from the base again. Its inode keeps its number and its mtime, so no program
+    /// Makes a file be read from the base again. Its inode keeps its number and its times, so no program
     /// sees a change. Gives the file if its content was on this machine.
     fn drop_upper_copy(&mut self, change: &FileChange) -> io::Result<Option<FileEntry>> {
         let path = upper_path(change.path.as_bytes());
         let Some((file, stat)) = change.file.zip(self.upper.stat(path)?) else { return Ok(None) };
-        fs::unlinkat(&self.upper, path, AtFlags::empty())?;
-        let time = system_time(stat.st_mtime, stat.st_mtime_nsec);
-        self.times.set(change.path.as_bytes(), time);
+        let number = self.inodes.number_at(path);
+        let times = self.upper_times(number, &stat);
+        self.change_layer(path, |upper| Ok(fs::unlinkat(upper, path, AtFlags::empty())?))?;
+        self.note_change(number);
+        self.times.set(path, times);
         if let Some(number) = self.inodes.at(path) {
             self.open_files.remove(&number);
             self.inodes.unshare(number);
             let inode = self.inodes.get_mut(number)?;
             (inode.backing, inode.orphan, inode.has_stub) = (Backing::BaseFile(file), None, false);
-            inode.time = time;
+            inode.times = times;
         }
         Ok((kind_of(&stat) == FileType::RegularFile).then_some(file))
     }

@@ -61,6 +61,7 @@ impl Fixture {
 
     /// Forgets all that is in memory, as a restart of the node cache does.
     fn restart(&mut self) {
+        self.tree.write_journals();
         self.tree = open_tree(self.folder.path(), self.tree.base.clone());
     }
 
@@ -231,17 +232,13 @@ fn a_time_changes_only_with_the_content_across_pulls_and_restarts() {
     let changed = Vec::from_iter((0..5).filter(|at| before[*at] != after[*at]).map(|at| names[at]));
     assert_eq!(changed, ["changed"]);
 
-    // Enough moves to compact the journal.
-    for round in 0..20 {
-        mount.pull(&[("other", Some(&round.to_string()))]);
-        mount.restart();
-        assert_eq!(times(&mut mount), after);
-    }
-    assert!(std::fs::metadata(mount.tree.upper.private("times")).unwrap().len() < 16 * 16);
+    mount.pull(&[("other", Some("1"))]);
+    mount.restart();
+    assert_eq!(times(&mut mount), after);
 }
 
 #[test]
-fn a_file_keeps_its_inode_number_when_the_kernel_forgets_it() {
+fn a_file_keeps_its_inode_number_when_the_kernel_or_the_server_forgets_it() {
     let mut mount = Fixture::new(&[("d/landed", "1"), ("d/pulled", "1"), ("old/inner", "1")]);
     mount.look_up("d/pulled");
     mount.pull(&[("d/pulled", Some("2"))]);
@@ -260,7 +257,53 @@ fn a_file_keeps_its_inode_number_when_the_kernel_forgets_it() {
     before.iter().for_each(|number| mount.tree.forget(*number, u64::MAX));
     assert!(mount.tree.inodes.at(Path::new("moved/inner")).is_none(), "its memory is freed");
     assert_eq!(numbers(&mut mount), before);
+    mount.restart();
+    assert_eq!(numbers(&mut mount), before);
     assert_eq!(HashSet::from(before).len(), paths.len() - 1, "only the two links share a number");
+}
+
+/// So many hashes of 32 bits collide about ten times.
+#[test]
+fn inode_numbers_are_distinct_and_fit_in_32_bits() {
+    let mut mount = Fixture::new(&[]);
+    let paths = Vec::from_iter((0..300_000).map(|name: u32| PathBuf::from(name.to_string())));
+    let numbers = Vec::from_iter(paths.iter().map(|path| mount.tree.inodes.number_at(path)));
+    assert!(numbers.iter().all(|number| number.0 < 1 << 32));
+    assert_eq!(HashSet::<_>::from_iter(&numbers).len(), paths.len());
+    mount.restart();
+    let mut again = paths.iter().zip(numbers).rev();
+    assert!(again.all(|(path, number)| mount.tree.inodes.number_at(path) == number));
+}
+
+#[test]
+fn held_pages_survive_restarts_and_come_before_any_later_change() {
+    let names = ["deleted", "moved", "pulled", "replaced", "written"];
+    let mut mount = Fixture::new(&names.map(|name| (name, "old")));
+    let numbers = names.map(|name| mount.look_up(name).unwrap().ino);
+    mount.pull(&[("replaced", Some("theirs"))]);
+    for number in numbers {
+        let mut fetched = Fetched::nothing();
+        assert!(mount.tree.write_back(&mut fetched, number, 0, b"ne").unwrap() == Pages::Held);
+    }
+    mount.remove("deleted").unwrap();
+    let before = mount.look_up("pulled").unwrap();
+    mount.restart();
+    mount.restart();
+    mount.pull(&[("pulled", Some("theirs"))]);
+    mount.look_up("moved");
+    mount.rename("moved", "moved away").unwrap();
+    let written = mount.look_up("written").unwrap().ino;
+    mount.run(|tree, fetched| tree.write(fetched, written, 1, b"ow")).unwrap();
+    for (number, _) in mount.tree.held_files() {
+        mount.run(|tree, fetched| tree.save_held(fetched, number)).unwrap();
+    }
+    mount.restart();
+    assert_eq!(mount.files(), "moved away=ned pulled=ned replaced=theirs written=now");
+    let displaced = mount.look_up(".trunkline/displaced/2/overwritten/replaced").unwrap();
+    assert_eq!(mount.read(displaced.ino), "ned");
+    let after = mount.look_up("pulled").unwrap();
+    assert_eq!((after.ino, after.mtime, after.ctime), (before.ino, before.mtime, before.ctime));
+    assert!(mount.tree.held.is_empty());
 }
 
 #[test]

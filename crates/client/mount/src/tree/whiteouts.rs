@@ -9,7 +9,9 @@ use std::sync::Arc;
 
 use trunkline_model::RepoPath;
 
-use crate::upper::{UpperLayer, WHITEOUT_JOURNAL as JOURNAL};
+use crate::upper::UpperLayer;
+
+const JOURNAL: &str = "hidden";
 
 pub(crate) struct Whiteouts {
     /// No path here lies beneath another.
