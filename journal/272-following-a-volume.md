@@ -2,7 +2,7 @@
 
 ## What holds today
 
-Three rules keep contents in the real blob store.
+Only the first of these three rules. [The other two were deleted](522-no-copying-between-volumes.md).
 
 1. The replicas drop a content only after a seal that is newer than its put, unless both of two stores have it. So every folder that passes has all dropped contents.
 2. A replica notes the store's mount point in its data folder, and leaves a label on the volume. While nothing is mounted there, it refuses a folder without the label.

@@ -1,5 +1,9 @@
 # Which blob store a replica trusts
 
+## What holds today
+
+A store's address no longer counts. [Its labels do](521-only-an-operator-gives-a-store.md).
+
 ## The problem
 
 A leader read contents back from whatever bucket its own configuration named, and then had every replica drop them. With [a retired bucket](bugs/ops-replica-that-missed-a-move-of-the-bucket-loses-contents.md), that lost an acknowledged file in three runs of three.

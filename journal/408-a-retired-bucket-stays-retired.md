@@ -1,5 +1,9 @@
 # A retired bucket stays retired
 
+## What holds today
+
+A store's address no longer counts. [Its labels do](521-only-an-operator-gives-a-store.md).
+
 ## The problem
 
 [One known store of two was enough](400-which-store-a-replica-trusts.md). After a move from A and B to A and C, a replica with the old configuration took the lead.

@@ -2,6 +2,10 @@
 
 ## What holds today
 
+Nothing of this. [The code was deleted](522-no-copying-between-volumes.md).
+
+## The design
+
 A trunk writes `announced/TRUNK` at its first start, or once it has reached feature level 6. A claimant without that mark may run 0.2.0.
 A cluster that is restored beside such a claimant gives the contents of its restored drafts permanent keys. It also treats each week as [reopened](391-reopened-weeks.md), until that claimant is upgraded or forgotten. Each replica checks that once for each week.
 

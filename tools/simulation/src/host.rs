@@ -18,7 +18,7 @@ use trunkline_derived::Derived;
 use trunkline_replica::Limits;
 use trunkline_replica::{Replica, ReplicaComponents, State, StoreWitness, Threads, TrunkTakeover};
 use trunkline_state::StateInfo;
-use trunkline_store::BlobStore;
+use trunkline_store::{ClusterStores, Endpoints};
 
 use crate::Bug;
 use crate::databases::DiskFolder;
@@ -113,19 +113,16 @@ impl Host {
         disk.write_back();
     }
 
-    pub fn start(
-        &mut self,
-        port: Port,
-        connect: impl Fn() -> BlobStore,
-        entropy: u64,
-        bug: Option<Bug>,
-    ) {
+    pub fn start(&mut self, port: Port, endpoints: Vec<Endpoints>, entropy: u64, bug: Option<Bug>) {
         let (runtime, disk, strays) = (runtime(entropy), &self.disk, Arc::<AtomicBool>::default());
         let state = State::new(DiskFolder::state(disk, bug), threads(disk.clone(), entropy));
         let machine =
             SlowState { state: state.clone(), disk: disk.clone(), bug, strays: strays.clone() };
         let Lineage { trunk, earlier_trunks, survivor, members } = self.lineage.clone();
         let earlier_trunk_count = earlier_trunks.len();
+        let trunks = [&earlier_trunks[..], &[trunk]].concat();
+        let connect =
+            || ClusterStores::behind(endpoints.clone(), trunks.clone(), state.recorded_stores());
         let started = async {
             let earlier_cluster_ids = earlier_trunks.iter().map(ToString::to_string).collect();
             let takeover = TrunkTakeover::new(earlier_trunks, members, state.clone(), connect());
@@ -136,7 +133,7 @@ impl Host {
                 takeover: (survivor == self.config.me.name).then(|| Arc::new(takeover) as _),
                 ..self.config.clone()
             };
-            let witness = Arc::new(StoreWitness::new(connect(), trunk));
+            let witness = Arc::new(StoreWitness::new(connect().blobs().clone(), trunk));
             let (machine, log) = (Arc::new(machine), Arc::new(disk.clone()));
             Consensus::start(config, machine, log, Arc::new(port), witness).await
         };
@@ -159,7 +156,7 @@ impl Host {
                 log: consensus.clone(),
                 state: state.clone(),
                 derived: derived.expect("an empty database always opens"),
-                store: connect(),
+                stores: connect(),
             })
         };
         let (is_paused, unseen) = (false, Duration::ZERO);

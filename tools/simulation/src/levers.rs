@@ -13,8 +13,8 @@ impl World {
     pub fn start(&mut self, host: usize) {
         if self.hosts[host].process.is_none() {
             let port = Port::listen(host, self.network.clone());
-            let connect = || store::connect(&self.stores, host);
-            self.hosts[host].start(port, connect, self.random.random(), self.options.bug);
+            let endpoints = store::endpoints(&self.stores, host);
+            self.hosts[host].start(port, endpoints, self.random.random(), self.options.bug);
         }
     }
 

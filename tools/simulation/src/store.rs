@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures::FutureExt;
 use futures::stream::BoxStream;
 use object_store::memory::InMemory;
 use object_store::path::Path;
@@ -17,8 +18,8 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::sleep;
-use trunkline_model::ObjectId;
-use trunkline_store::BlobStore;
+use trunkline_model::{ObjectId, TrunkId};
+use trunkline_store::{BlobStore, Endpoints};
 
 const DOOR_COUNT: usize = 3;
 
@@ -52,13 +53,10 @@ pub(crate) struct Store {
     user: usize,
 }
 
-/// The real client, with its retries and hedges, for one store or two.
-pub(crate) fn connect(stores: &[Store], user: usize) -> BlobStore {
+/// What the real client, with its retries and hedges, connects to.
+pub(crate) fn endpoints(stores: &[Store], user: usize) -> Vec<Endpoints> {
     let doors = |store: &Store| vec![Arc::new(Store { user, ..store.clone() }) as _; DOOR_COUNT];
-    match stores {
-        [first, second] => BlobStore::pair_behind([doors(first), doors(second)]),
-        _ => BlobStore::behind(doors(&stores[0])),
-    }
+    stores.iter().map(doors).collect()
 }
 
 impl Store {
@@ -67,6 +65,13 @@ impl Store {
         let random = Arc::new(StdRng::seed_from_u64(seed).into());
         let (objects, ids, cut_off, refusals, user) = Default::default();
         Store { objects, ids, health, cut_off, refusals, random, user }
+    }
+
+    /// Gives the store to a new trunk, as `trunkline init` does.
+    pub fn label(&self, trunk: TrunkId) {
+        let key = Path::from(format!("founders/seal-{trunk}-0"));
+        let put = self.objects.put_opts(&key, PutPayload::new(), PutOptions::default());
+        put.now_or_never().expect("memory is ready").expect("memory takes each put");
     }
 
     pub fn holds(&self, id: ObjectId) -> bool {

@@ -112,6 +112,7 @@ impl World {
             lineage: Lineage::first(),
             now: Duration::ZERO,
         };
+        world.stores.iter().for_each(|store| store.label(world.lineage.trunk));
         let members: Vec<Member> =
             (0..options.replicas).map(|number| world.add_host(&format!("r{number}")).1).collect();
         for host in 0..options.replicas {
@@ -250,7 +251,7 @@ impl World {
     where
         F: Future<Output: Send> + Send + 'static,
     {
-        let store = store::connect(&self.stores[..1], host);
+        let store = BlobStore::behind(store::endpoints(&self.stores, host).remove(0));
         self.hosts[host].spawn(|process| request(process.replica.clone(), ADMIN.clone(), store))
     }
 

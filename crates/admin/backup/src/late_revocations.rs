@@ -100,7 +100,7 @@ async fn late_names(backup: &Backup, stores: &[&BlobStore]) -> Result<Vec<String
     let (index, decided) = (&backup.index, &backup.keeps_purges_of);
     let mut others = BTreeSet::from_iter(decided.keys().copied());
     for store in stores {
-        others.extend(store.claimants().await?.into_keys());
+        others.extend(trunkline_store::ownership::claims::claimants(store).await?.into_keys());
     }
     // Release 0.2.0 does not record which revocations a run has seen, so any of them may be late.
     let (mut own, mut names) = (BTreeMap::new(), Vec::new());
@@ -121,9 +121,8 @@ async fn late_names(backup: &Backup, stores: &[&BlobStore]) -> Result<Vec<String
         // A trunk that has followed a loss of data inherits the revocations, with the deployment's mark.
         // A restored one inherits none, and counts its serials anew.
         let is_shared = |name: &String, serial: &u64| own.get(serial) == Some(name);
-        let has_inherited = late.iter().any(|(name, serial)| {
-            name.starts_with(Revocations::DEPLOYMENT_PREFIX) && is_shared(name, serial)
-        });
+        let has_inherited =
+            late.iter().any(|(name, serial)| name.starts_with('\n') && is_shared(name, serial));
         late.retain(|name, serial| !(has_inherited && is_shared(name, serial)));
         names.extend(late.into_keys());
     }

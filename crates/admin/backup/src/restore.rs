@@ -7,7 +7,8 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use trunkline_model::{Seq, codec};
 use trunkline_state::{Week, restore_receipt};
-use trunkline_store::{BlobStore, StagedList};
+use trunkline_store::BlobStore;
+use trunkline_store::ownership::shared_weeks::{StagedList, put_staged_list};
 
 use crate::contents::{ObjectSource, StoreArea, chunks_of};
 use crate::copy::{copy, copy_unlisted};
@@ -115,7 +116,7 @@ impl Backup {
             .iter()
             .try_for_each(|record| history.append_event(&(admin_records.len(), record)))?;
         let receipt = restore_receipt(tip.id, index.release_event_count(), last_event);
-        target.put_staged_list(&receipt, week, &staged).await?;
+        put_staged_list(target, &receipt, week, &staged).await?;
         target.put_named(&receipt, Default::default()).await?;
         Ok(Restored { unread_through, purged_at_heads: purged_heads.names(), revoked_names })
     }

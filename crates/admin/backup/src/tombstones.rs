@@ -11,7 +11,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_client::Client;
 use trunkline_model::{Tombstone, Tombstones, TrunkId, codec};
 use trunkline_protocol::Error;
-use trunkline_store::{BlobStore, agreed_tombstones};
+use trunkline_store::BlobStore;
+use trunkline_store::ownership::claims::{self, agreed_tombstones};
 
 use crate::contents::{OBJECTS_IN_FLIGHT, StoreArea, chunks_of};
 use crate::drafts::hash_of;
@@ -101,7 +102,7 @@ impl Backup {
         let (heeded, mut undecided) = (Vec::from_iter(writers.chain(kept)), Vec::new());
         for store in [target].into_iter().chain(second_store) {
             for &trunk in &heeded {
-                let stored = store.tombstones_of(trunk).await?;
+                let stored = claims::tombstones_of(store, trunk).await?;
                 all = all.union(&stored).completed_from(&stored);
             }
         }
@@ -114,7 +115,7 @@ impl Backup {
         }
         // Of two records for one content the earlier stays, and only a heeded one has kept the right chunks.
         for store in [target].into_iter().chain(second_store) {
-            let mut claimants = store.claimants().await?;
+            let mut claimants = claims::claimants(store).await?;
             all = all.union(&agreed_tombstones(&claimants));
             all = claimants.values().fold(all, |all, stored| all.completed_from(stored));
             claimants.retain(|trunk, _| !self.keeps_purges_of.contains_key(trunk));

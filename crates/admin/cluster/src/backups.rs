@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use trunkline_backup::{Backup, BackupError, OnProgress, Restored};
 use trunkline_model::{Tombstones, TrunkId};
+use trunkline_store::ownership::claims;
 use trunkline_store::{BlobStore, Config};
 
 use crate::error::{ClusterError, Result};
@@ -58,15 +59,14 @@ fn holds_backup(folder: &Path) -> bool {
         || [Backup::INDEX_FOLDER, "00", "ff"].iter().all(|name| folder.join(name).is_dir())
 }
 
-/// The first replicas of every cluster have left their records in its blob store. A store that was added
-/// after a loss of data has only the records of the log.
+/// A cluster's store has a label or, if it is older than those, at least the records of the log.
 async fn belongs_to_a_cluster(store: &BlobStore) -> Result<bool, BackupError> {
     Ok(!store.list_named("founders").await?.is_empty()
         || !store.list_named("positions").await?.is_empty())
 }
 
 async fn check_is_no_backup(store: &BlobStore) -> Result {
-    store.check_is_no_backup().await.map_err(|error| match error {
+    claims::check_is_no_backup(store).await.map_err(|error| match error {
         trunkline_store::Error::Config(message) => ClusterError::InvalidRequest(message),
         other => BackupError::from(other).into(),
     })
@@ -121,7 +121,10 @@ pub async fn purges_in_stores_of(folder: &Path, wait: Duration) -> Vec<(TrunkId,
     let Some(trunk) = crate::trunk_described_by(&file) else { return Vec::new() };
     let read = async |config: Option<Config>| {
         let store = connect(&config?).ok()?;
-        Some((trunk, tokio::time::timeout(wait, store.tombstones_of(trunk)).await.ok()?.ok()?))
+        Some((
+            trunk,
+            tokio::time::timeout(wait, claims::tombstones_of(&store, trunk)).await.ok()?.ok()?,
+        ))
     };
     let (first, second) = tokio::join!(
         read(read_mounted_store(&file).ok()),

@@ -48,5 +48,6 @@ pub use status::{ClusterStatus, NodeStatus};
 pub use store_file::{is_of_a_cluster, read_mounted_store, read_store, read_used_second_store};
 pub use survey::{SurveyedNode, survey};
 pub use used_store::{
-    StoreCheck, check_is_current_store, claimants_of, discard_restored_history, trunk_described_by,
+    StoreCheck, check_is_current_store, claimants_of, discard_restored_history,
+    label_emptied_stores, trunk_described_by,
 };

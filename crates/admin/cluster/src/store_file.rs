@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use trunkline_store as store;
+use trunkline_store::ownership::labels::FOUNDERS;
 
 use crate::files::read_toml_checking;
 
@@ -34,7 +35,7 @@ pub fn read_used_second_store(path: &Path) -> Result<Option<store::Config>> {
     let SecondStoreFile { second_store } = read_toml_checking(path, "second_store.")?;
     let Some(mut store) = second_store else { return Ok(None) };
     resolve_store_paths(&mut store, path)?;
-    let is_unused = matches!(&store, store::Config::Folder(it) if !it.join(store::FOUNDERS).is_dir()
+    let is_unused = matches!(&store, store::Config::Folder(it) if !it.join(FOUNDERS).is_dir()
             && !it.join(store::BACKUP_INDEX).exists());
     Ok((!is_unused).then_some(store))
 }
@@ -52,7 +53,7 @@ pub fn read_mounted_store(path: &Path) -> Result<store::Config> {
         && is_of_a_cluster(path)
     {
         ensure!(
-            folder.join(store::FOUNDERS).is_dir(),
+            folder.join(FOUNDERS).is_dir(),
             "{} is not the blob store of the cluster that {} describes, since it has no folder \
              `founders`: mount its volume. If the store is lost for good, make that folder",
             folder.display(),

@@ -1,19 +1,22 @@
-//! What a restore must know about a blob store that a cluster has used.
+//! What a restore must know about a blob store that a cluster has used, and how a repair labels one again.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::join_all;
-use serde::Deserialize;
 use trunkline_auth::SigningKey;
 use trunkline_client::Client;
 use trunkline_model::TrunkId;
 use trunkline_node::ReplicaConfig;
 use trunkline_protocol::{AdminReply, AdminRequest, Grant, Revocations, Role};
-use trunkline_store::{BlobStore, Config, FOUNDERS};
+use trunkline_store::ownership::claims::claimants;
+use trunkline_store::ownership::handover::Candidate;
+use trunkline_store::ownership::labels::Standing;
+use trunkline_store::{BlobStore, ClusterStores, Config, Recorded};
 
 use crate::folder::{ClusterFolder, RestoredHistory};
+use crate::store_file::{read_store, read_used_second_store};
 
 /// The cluster may be gone for good, so a restore does not wait long for it.
 const ANSWER_WAIT: Duration = Duration::from_secs(2);
@@ -32,70 +35,65 @@ pub enum StoreCheck {
 /// Fails if a replica of the cluster that `file` belongs to would refuse this folder as an older copy.
 pub async fn check_is_current_store(file: &Path, config: &Config) -> Result<StoreCheck> {
     let Config::Folder(folder) = config else { return Ok(StoreCheck::Current) };
-    let mut verdict = StoreCheck::Unconfirmed;
-    let store = BlobStore::open_for_node(config, None)?;
-    let check = async || {
-        let outcome = store.check_mounted().await.map_err(|cause| anyhow::anyhow!("{cause}"));
-        outcome.with_context(|| {
-            format!("the cluster does not accept {} as its store", folder.display())
-        })
-    };
+    let refusal = || format!("the cluster does not accept {} as its store", folder.display());
+    // A folder that replaces a lost one is no copy, and the replicas may need it to elect a leader.
+    let labels = Candidate::for_cluster(config)?.labels().await.with_context(refusal)?;
+    let trunks = Vec::from_iter(trunk_described_by(file));
+    if labels.is_empty() || labels.standing(&trunks) == Standing::Replacement {
+        return Ok(StoreCheck::Current);
+    }
     let file = std::path::absolute(file)?;
-    let (mut data_dirs, mut dir) = (Vec::new(), file.with_file_name(""));
+    let mut dir = file.with_file_name("");
     if file.ends_with("node.toml") {
-        #[derive(Deserialize)]
-        struct NodeFile {
-            data_dir: PathBuf,
-        }
-        let NodeFile { data_dir } = toml::from_str(&std::fs::read_to_string(&file)?)?;
-        data_dirs.push(dir.join(data_dir));
         dir.pop();
     }
     // A restore must work with whatever is left of a lost cluster's folder.
-    let replicas = match ClusterFolder::open(&dir) {
-        Ok(Some(cluster)) => {
-            data_dirs.extend(cluster.nodes().into_iter().map(|node| node.data_dir));
-            cluster.client_from_key().ok().zip(Some(cluster.description.replica_urls()))
-        }
-        _ => None,
+    let cluster = ClusterFolder::open(&dir).ok().flatten();
+    let replicas =
+        cluster.and_then(|it| it.client_from_key().ok().zip(Some(it.description.replica_urls())));
+    let Some((client, urls)) = replicas.or_else(|| replicas_named_by(&file).ok()) else {
+        return Ok(StoreCheck::Unconfirmed);
     };
-    if let Some((client, urls)) = replicas.or_else(|| replicas_named_by(&file).ok()) {
-        let client = client.with_deadline(ANSWER_WAIT);
-        let ask = async |url: String| {
-            let replica = client.only(&url).ok()?;
-            // A replica lists the members only once it has applied all that the cluster has committed.
-            let has_caught_up = replica.admin(AdminRequest::ListMembers).await.is_ok();
-            Some((has_caught_up, replica.admin(AdminRequest::GetStoreSeal).await))
-        };
-        let answers =
-            Vec::from_iter(join_all(urls.iter().cloned().map(ask)).await.into_iter().flatten());
-        for answer in &answers {
-            if let (_, Ok(AdminReply::StoreSeal(seal))) = answer {
-                store.require_recorded_seal(client.trunk(), *seal);
-                check().await?;
-            }
+    let client = client.with_deadline(ANSWER_WAIT);
+    let ask = async |url: String| {
+        let replica = client.only(&url).ok()?;
+        // A replica lists the members only once it has applied all that the cluster has committed.
+        let has_caught_up = replica.admin(AdminRequest::ListMembers).await.is_ok();
+        match replica.admin(AdminRequest::GetStoreSeal).await {
+            Ok(AdminReply::StoreSeal(seal)) => Some((has_caught_up, seal)),
+            _ => None,
         }
-        verdict = judge(&answers, urls.len(), store.list_named(FOUNDERS).await?.is_empty());
-    }
-    for data_dir in data_dirs.iter().filter(|data_dir| data_dir.read_dir().is_ok()) {
-        store.require_volumes_of(data_dir);
-        check().await?;
+    };
+    let mut verdict = StoreCheck::Unconfirmed;
+    for (has_caught_up, seal) in join_all(urls.into_iter().map(ask)).await.into_iter().flatten() {
+        let trunks = seal.iter().map(|seal| seal.trunk).chain([client.trunk()]).collect();
+        let stores = ClusterStores::open(&[config], trunks, move || Recorded { seal, pair: None })?;
+        stores.blobs().check_guards().await.with_context(refusal)?;
+        if has_caught_up {
+            verdict = StoreCheck::Current;
+        }
     }
     Ok(verdict)
 }
 
-/// Whether a replica had caught up with a leader, and what it then said about the seal.
-type Answer = (bool, trunkline_protocol::Result<AdminReply>);
-
-fn judge(answers: &[Answer], replicas: usize, is_new_folder: bool) -> StoreCheck {
-    // A folder that replaces a lost one is no copy, and the replicas may need it to elect a leader.
-    if is_new_folder && 2 * answers.iter().filter(|(_, seal)| seal.is_ok()).count() > replicas {
-        return StoreCheck::Current;
+/// Labels each store of the cluster that `file` belongs to, if it has been emptied or made anew. The first
+/// then replaces the lost one, whatever it lacks, and the leader fills the second. Tells whether any was.
+pub async fn label_emptied_stores(file: &Path) -> Result<bool> {
+    let Some(trunk) = trunk_described_by(file) else { return Ok(false) };
+    let mut has_labelled = false;
+    let first = Candidate::for_cluster(&read_store(file)?)?;
+    if first.labels().await?.is_empty() {
+        first.give_as_replacement(trunk).await?;
+        has_labelled = true;
     }
-    match answers.iter().any(|(has_caught_up, seal)| *has_caught_up && seal.is_ok()) {
-        true => StoreCheck::Current,
-        false => StoreCheck::Unconfirmed,
+    if let Some(second) = read_used_second_store(file)? {
+        let second = Candidate::for_cluster(&second)?;
+        if second.labels().await?.is_empty() {
+            second.give_as_new(trunk).await?;
+            has_labelled = true;
+        }
     }
+    Ok(has_labelled)
 }
 
 /// An administrator's client and the replicas' URLs, from what a replica's own folder holds.
@@ -132,18 +130,5 @@ pub fn discard_restored_history(dir: &Path) -> Result<()> {
 
 /// The trunks that have a claim on a blob store.
 pub async fn claimants_of(config: &Config) -> Result<Vec<TrunkId>> {
-    Ok(BlobStore::open(config)?.claimants().await?.into_keys().collect())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn replicas_without_a_leader_confirm_only_a_new_folder() {
-        let answers = [(); 2].map(|()| (false, Ok(AdminReply::StoreSeal(None))));
-        assert_eq!(judge(&answers, 3, false), StoreCheck::Unconfirmed);
-        assert_eq!(judge(&answers, 3, true), StoreCheck::Current);
-        assert_eq!(judge(&answers, 5, true), StoreCheck::Unconfirmed);
-    }
+    Ok(claimants(&BlobStore::open(config)?).await?.into_keys().collect())
 }

@@ -12,6 +12,8 @@ use crate::error::Result;
 /// The command reads a description such as deploy/cluster.toml. It creates keys, certificates, an
 /// admin token, and one folder to copy to each node's machine. It starts no node.
 ///
+/// It also labels the blob store as this cluster's, so run it on a machine that can write to that store.
+///
 /// If you run it again on the same folder with a changed description, it keeps the trunk and its
 /// keys and rewrites the nodes' folders. It refuses a description that lacks one of the cluster's
 /// replicas. Keep the folder secret, because its keys give full access.
@@ -25,12 +27,10 @@ pub struct Args {
     dir: PathBuf,
 }
 
-pub fn run(context: &Context, args: Args) -> Result {
-    let (cluster, dropped) = ClusterFolder::init(&args.dir, &args.description)?;
-    for part in dropped {
-        context
-            .ui
-            .note(format_args!("The cluster no longer has {part}, which the description lacks."));
+pub async fn run(context: &Context, args: Args) -> Result {
+    let (cluster, notes) = ClusterFolder::init(&args.dir, &args.description).await?;
+    for note in notes {
+        context.ui.note(note);
     }
     let mut text = "Copy each node's folder to its machine, and run this in it:\n".to_owned();
     for node in cluster.nodes() {

@@ -183,7 +183,7 @@ impl Command {
             Command::Head(args) => head::run(context, args),
             Command::Highlight(args) => highlight::run(args),
             Command::Import(args) => context.block_on(import::run(context, args)),
-            Command::Init(args) => init::run(context, args),
+            Command::Init(args) => context.block_on(init::run(context, args)),
             Command::Land(args) => land::run(context, args),
             Command::Log(args) => log::run(context, args),
             Command::Login(args) => login::run(context, args),

@@ -7,8 +7,8 @@ use tokio::time::timeout;
 use trunkline_backup::{Backup, BackupError, Restored};
 use trunkline_cluster::{
     ClusterError, StoreCheck, check_is_current_store, claimants_of, discard_restored_history,
-    is_of_a_cluster, open_backup, purges_in_stores_of, read_mounted_store, read_used_second_store,
-    restore, trunk_described_by,
+    is_of_a_cluster, label_emptied_stores, open_backup, purges_in_stores_of, read_mounted_store,
+    read_used_second_store, restore, trunk_described_by,
 };
 use trunkline_model::{Tombstones, TrunkId};
 
@@ -103,6 +103,9 @@ pub async fn run(context: &Context, args: Args) -> Result {
     let Restored { unread_through, purged_at_heads, revoked_names } = outcome?;
     // The volume may have gone meanwhile.
     let store_check = check_store().await?;
+    if let Some(file) = &cluster_file {
+        label_emptied_stores(file).await?;
+    }
     if !is_repair {
         let mut claimants = BTreeSet::new();
         for store in store.iter().chain(&second_store) {

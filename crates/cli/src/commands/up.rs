@@ -79,7 +79,10 @@ pub async fn run(context: &Context, args: Args) -> Result {
         store,
         sign_in: args.sign_in.as_deref().map(read_sign_in).transpose()?,
     };
-    let (mut cluster, lock) = local::open_or_create(&dir, &layout)?;
+    let (mut cluster, lock) = local::open_or_create(&dir, &layout).await?;
+    if let Some(note) = cluster.label_new_partner().await? {
+        context.ui.note(note);
+    }
     let stop = if args.detach { CancellationToken::new() } else { stop_requests()? };
     let was_running = cluster.nodes().iter().any(local::is_running);
     let progress = context.ui.progress("Starting", None);

@@ -275,13 +275,12 @@ fn a_restore_by_an_old_description_starts_no_cluster_that_undoes_a_purge() {
 }
 
 #[test]
-fn no_replica_starts_with_a_backup_as_its_second_store() {
+fn init_refuses_a_backup_as_the_second_store() {
     let cluster = Cluster::small();
     cluster.land("First", &[("a", "one")]);
     let add_store = r#"trunkline backup safe; trunkline down --dir cluster; mkdir safe/founders
-        printf '[second_store]\nfolder = "../safe"\n' >> cluster/cluster.toml
-        trunkline init cluster/cluster.toml --dir cluster"#;
+        printf '[second_store]\nfolder = "../safe"\n' >> cluster/cluster.toml"#;
     cluster.shell(add_store).ok();
-    let refusal = cluster.run("up --dir cluster --detach");
+    let refusal = cluster.run("init cluster/cluster.toml --dir cluster");
     assert!(refusal.to_string().contains("holds a backup"), "{refusal}");
 }

@@ -240,35 +240,54 @@ fn a_data_folder_that_cannot_be_renamed_does_not_block_later_commands() {
 }
 
 #[test]
-fn a_second_deployment_of_one_folder_accepts_no_token_that_the_first_has_created() {
+fn a_copy_of_an_unused_folder_starts_no_second_history_on_an_empty_store() {
     let mut sandbox = Sandbox::new();
     sandbox.write("cluster.toml", one_replica(&sandbox, "blobs"));
     sandbox.run("init cluster.toml --dir admin").ok();
     sandbox.set_variable("TRUNKLINE_CONFIG", sandbox.path("admin/client.toml").display());
-    sandbox.shell("cp -r admin/r first; cp -r admin/r second").ok();
-    sandbox.shell("cp admin/client.toml unused.toml").ok();
-    let deploy = |machine: &str| {
-        sandbox.shell("rm -rf data blobs; cp unused.toml admin/client.toml").ok();
-        let config = format!("--config {machine}/node.toml");
-        sandbox.run(&format!("cluster bootstrap {config}")).ok();
-        let replica = Running::start(&mut sandbox.trunkline(&format!("serve replica {config}")));
-        wait_until("it serves", || sandbox.run("head").code() == 0);
-        replica
-    };
-    let create = || sandbox.run("token create --name ada --role admin").ok().trim().to_owned();
-    let first = deploy("first");
-    let old = create();
-    let admins_own = sandbox.run("token print").ok().trim().to_owned();
+    sandbox.shell("cp -r admin copy; trunkline cluster bootstrap --config admin/r/node.toml").ok();
+    let first = Running::start(&mut sandbox.trunkline("serve replica --config admin/r/node.toml"));
+    wait_until("it serves", || sandbox.run("head").code() == 0);
     drop(first);
 
-    let _second = deploy("second");
-    assert_eq!(sandbox.run(&format!("head --token {admins_own}")).code(), 75);
-    let create_with_old = format!("token create --name eve --role read --token {old}");
-    assert_eq!(sandbox.run(&format!("head --token {old}")).code(), 75);
-    assert_eq!(sandbox.run(&create_with_old).code(), 75);
-    sandbox.run(&format!("head --token {}", create())).ok();
-    let refusal = sandbox.run(&format!("head --json --token {old}")).error_json(1);
-    assert_eq!(refusal["error"], "unauthenticated");
+    sandbox.shell("rm -r data blobs; mkdir -p blobs/founders other/founders").ok();
+    let with_two = "printf '[second_store]\\nfolder = \"other\"\\n' >> cluster.toml";
+    for step in [
+        "true",
+        "trunkline init cluster.toml --dir copy",
+        with_two,
+        "trunkline init cluster.toml --dir copy",
+    ] {
+        sandbox.shell(step).ok();
+        let refusal = sandbox.run("cluster bootstrap --config copy/r/node.toml");
+        assert!(
+            refusal.code() == 1 && refusal.to_string().contains("lacks the label"),
+            "{refusal}"
+        );
+    }
+}
+
+#[test]
+fn init_creates_no_cluster_where_it_cannot_label_the_store() {
+    let sandbox = Sandbox::new();
+    sandbox.write("cluster.toml", one_replica(&sandbox, "file/blobs"));
+    sandbox.write("file", "");
+    let refusal = sandbox.run("init cluster.toml --dir admin");
+    assert!(refusal.to_string().contains("on a machine that can write to the store"), "{refusal}");
+    assert!(!sandbox.path("admin/keys").exists());
+    sandbox.shell("rm file; trunkline init cluster.toml --dir admin").ok();
+    sandbox.run("cluster bootstrap --config admin/r/node.toml").ok();
+}
+
+#[test]
+fn a_label_that_root_writes_belongs_to_the_owner_of_the_volume() {
+    if !crate::harness::needs::root() {
+        return;
+    }
+    let sandbox = Sandbox::new();
+    sandbox.write("cluster.toml", one_replica(&sandbox, "volume/blobs"));
+    sandbox.shell("install -d -o 4321 volume; trunkline init cluster.toml --dir admin").ok();
+    assert_eq!(sandbox.shell("find volume -printf '%U '").ok().trim(), "4321 4321 4321 4321");
 }
 
 #[test]
@@ -388,7 +407,7 @@ fn a_restored_cluster_has_the_newest_rules_although_a_replica_dies_at_once() {
 }
 
 #[test]
-fn both_admin_tokens_get_their_events_although_a_replica_dies_at_once() {
+fn the_first_admin_token_gets_its_event_although_a_replica_dies_at_once() {
     let sandbox = Sandbox::new();
     describe_three_replicas(&sandbox);
     let _early = start_two_of_three_replicas(&sandbox);
@@ -399,5 +418,5 @@ fn both_admin_tokens_get_their_events_although_a_replica_dies_at_once() {
     let create = "token create --name ada --role read";
     wait_until("tokens can be created", || as_admin_of_folder(&sandbox, create).code() == 0);
     let events = as_admin_of_folder(&sandbox, "audit").ok();
-    assert_eq!(events.matches(r#"name="admin""#).count(), 2, "{events}");
+    assert_eq!(events.matches(r#"name="admin""#).count(), 1, "{events}");
 }

@@ -8,7 +8,6 @@ use crate::harness::{Cluster, hide_mounts_from_other_tests, needs, wait_until};
 
 const MOUNT: &str = "mount --bind volume cluster/blobs";
 const UNMOUNT: &str = "umount -l cluster/blobs";
-const LIST_NOTES: &str = "grep -l cluster/blobs cluster/*/data/store-volume-????????????????";
 
 fn key_of(text: &str) -> String {
     BlobStore::key(pack_content(text.as_bytes(), Mode::File).1[0].id())
@@ -30,42 +29,36 @@ fn wait_until_dropped(cluster: &Cluster, seq: u64) {
     });
 }
 
-fn wait_until_all_have_noted_the_volume(cluster: &Cluster) {
-    wait_until("each replica has noted the volume", || {
-        cluster.shell(LIST_NOTES).stdout().lines().count() == 3
-    });
-}
-
 fn wait_until_logged(cluster: &Cluster, words: &str) {
     wait_until(words, || cluster.shell("cat cluster/replica-*/node.log").ok().contains(words));
 }
 
+/// Nothing tells the cluster of the volume, so the folder beneath is still its store.
 #[test]
-fn an_older_copy_that_is_mounted_over_the_store_may_go_again_or_take_over() {
+fn a_cluster_that_has_run_beneath_the_volume_refuses_it_until_it_has_all_contents() {
     if !needs::root() {
         return;
     }
-    let cluster = copied_cluster(1);
+    let cluster = copied_cluster(3);
     cluster.restart();
     cluster.run("backup backup").ok();
     wait_until_dropped(&cluster, cluster.land("Beneath", &[("b", "two")]));
     cluster.shell(MOUNT).ok();
-    wait_until_dropped(&cluster, cluster.land("Covered", &[("c", "three")]));
-    cluster.shell(&format!("{UNMOUNT}; trunkline verify")).ok();
+    let seq = cluster.land("Covered", &[("c", "three")]);
+    wait_until_logged(&cluster, "an older copy");
+    assert!(!cluster.path("volume").join(key_of("three")).exists());
+    let repair = cluster.run("restore backup --dir scratch --store cluster/cluster.toml");
+    assert!(repair.code() == 1 && repair.to_string().contains("an older copy"), "{repair}");
 
-    wait_until_dropped(&cluster, cluster.land("Beneath again", &[("d", "four")]));
-    cluster.shell(MOUNT).ok();
-    wait_until_dropped(&cluster, cluster.land("Covered again", &[("e", "five")]));
-    let repair =
-        "rm -rf scratch; trunkline restore backup --dir scratch --store cluster/cluster.toml";
-    wait_until("the copy has the newest seal", || cluster.shell(repair).code() == 0);
-    cluster.stop("replica-1", Signal::TERM);
+    cluster.shell(&format!("trunkline down --dir cluster; {UNMOUNT}")).ok();
+    cluster.shell(&format!("cp -a cluster/blobs/. volume; {MOUNT}")).ok();
     cluster.restart();
+    wait_until_dropped(&cluster, seq);
     cluster.shell(&format!("trunkline verify; {UNMOUNT}")).ok();
 }
 
 #[test]
-fn an_old_copy_with_the_newest_seal_takes_neither_a_land_nor_a_repair() {
+fn a_folder_beneath_the_volume_takes_neither_a_land_nor_a_repair() {
     if !needs::root() {
         return;
     }
@@ -73,18 +66,18 @@ fn an_old_copy_with_the_newest_seal_takes_neither_a_land_nor_a_repair() {
     cluster.shell(MOUNT).ok();
     cluster.restart();
     wait_until_dropped(&cluster, cluster.land("On the volume", &[("b", "two")]));
-    wait_until_all_have_noted_the_volume(&cluster);
-    let copy_seals = "cp volume/founders/seal-* cluster/blobs/founders";
-    cluster.shell(&format!("trunkline backup backup; {UNMOUNT}; {copy_seals}")).ok();
+    cluster.shell(&format!("trunkline backup backup; {UNMOUNT}")).ok();
     let seq = cluster.land("While it is away", &[("c", "three")]);
-    wait_until_logged(&cluster, "none is mounted there now");
-    assert!(!cluster.path("cluster/blobs").join(key_of("three")).exists());
-
-    cluster.names("replica").iter().for_each(|name| cluster.stop(name, Signal::KILL));
+    wait_until_logged(&cluster, "an older copy");
     let repair = cluster.run("restore backup --dir scratch --store cluster/cluster.toml");
     assert!(repair.code() == 1 && repair.to_string().contains("mount the volume"), "{repair}");
+
+    cluster.shell("rm -r cluster/blobs/founders/*").ok();
+    wait_until("the folder is refused", || {
+        cluster.run("cluster status").to_string().contains("lacks the label")
+    });
+    assert!(!cluster.path("cluster/blobs").join(key_of("three")).exists());
     cluster.shell(MOUNT).ok();
-    cluster.restart();
     wait_until_dropped(&cluster, seq);
     cluster.shell(&format!("trunkline verify; {UNMOUNT}")).ok();
 }
@@ -107,35 +100,25 @@ fn a_copy_from_before_a_land_on_a_branch_is_refused_once_that_content_is_dropped
 }
 
 #[test]
-fn a_folder_that_replaces_a_lost_volume_is_used_by_every_replica_until_a_new_volume_covers_it() {
-    if !needs::root() {
-        return;
-    }
-    let cluster = copied_cluster(3);
-    let start_on_the_volume = || {
-        cluster.shell(MOUNT).ok();
-        cluster.restart();
-        wait_until_all_have_noted_the_volume(&cluster);
-    };
-    let refusals =
-        || cluster.run("cluster status").to_string().matches("cannot read a blob").count();
-    start_on_the_volume();
-    cluster.stop("replica-3", Signal::TERM);
-    cluster.shell(&format!("{UNMOUNT}; mv cluster/blobs old; mv volume lost")).ok();
-    // The records of the log spare the later restart a `cluster rewrite-record`.
-    cluster.shell("mkdir -p new/founders; cp -a lost/positions new; mv new cluster/blobs").ok();
-    wait_until_dropped(&cluster, cluster.land("Anew", &[("b", "two")]));
-    cluster.restart();
-    wait_until("every replica has accepted the folder", || {
-        cluster.shell(LIST_NOTES).stdout().is_empty() && refusals() == 0
-    });
+fn a_folder_that_replaces_a_lost_one_is_used_once_a_command_has_labelled_it() {
+    let repair = "restore backup --dir scratch --store cluster/cluster.toml";
+    for command in [repair, "cluster rewrite-record --dir cluster"] {
+        let cluster = Cluster::with("--replicas 3 --caches 1 --git-gateways 0");
+        cluster.wait_until_stored(cluster.land("First", &[("a", "one")]));
+        cluster
+            .shell(
+                "trunkline backup backup; mv cluster/blobs lost; mkdir -p cluster/blobs/founders",
+            )
+            .ok();
+        cluster.run("init cluster/cluster.toml --dir cluster").ok();
+        let seq = cluster.land("Anew", &[("b", "two")]);
+        wait_until_logged(&cluster, "lacks the label");
+        assert_eq!(cluster.shell("find cluster/blobs -type f").ok(), "");
 
-    cluster.shell("trunkline down --dir cluster; cp -a cluster/blobs volume").ok();
-    start_on_the_volume();
-    cluster.shell(&format!("{UNMOUNT}; cp volume/founders/seal-* cluster/blobs/founders")).ok();
-    wait_until("the folder is refused", || {
-        cluster.run("cluster status").to_string().contains("none is mounted there now")
-    });
+        cluster.run(command).ok();
+        cluster.wait_until_stored(seq);
+        assert!(cluster.path("cluster/blobs").join(key_of("two")).exists());
+    }
 }
 
 #[test]

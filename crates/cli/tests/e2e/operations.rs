@@ -250,10 +250,19 @@ fn the_removal_of_the_last_search_node_asks_to_delete_the_list_of_those_nodes() 
     assert!(!steps.contains("copy in"), "{steps}");
 }
 
+/// Founds the example's cluster on a folder, and gives the example. Only that first run of `init` needs its store.
+fn found_the_example(sandbox: &Sandbox) -> String {
+    let example = fs::read_to_string(repository().join("deploy/cluster.toml")).unwrap();
+    let (nodes, _) = example.split_once("\n[store.s3]").unwrap();
+    sandbox.write("cluster.toml", format!("{nodes}\n[store]\nfolder = 'blobs'\n"));
+    sandbox.run("init cluster.toml --dir admin").ok();
+    example
+}
+
 #[test]
 fn the_example_description_is_accepted() {
     let sandbox = Sandbox::new();
-    sandbox.write("cluster.toml", fs::read(repository().join("deploy/cluster.toml")).unwrap());
+    sandbox.write("cluster.toml", found_the_example(&sandbox));
     sandbox.write("s3-secret", "secret");
     let made = sandbox.run("init cluster.toml --dir admin --json").json();
     let nodes = made["nodes"].as_array().unwrap();
@@ -264,7 +273,7 @@ fn the_example_description_is_accepted() {
 #[test]
 fn a_cache_keeps_no_key_that_it_may_no_longer_have() {
     let sandbox = Sandbox::new();
-    let example = fs::read_to_string(repository().join("deploy/cluster.toml")).unwrap();
+    let example = found_the_example(&sandbox);
     sandbox.write("s3-secret", "secret");
     // The second gives a replica's name to a cache that may not read the store.
     let renamed = example.replace("\"replica-5\"", "\"r\"").replace("\"us-1\"", "\"replica-5\"");

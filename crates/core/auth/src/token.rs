@@ -45,9 +45,7 @@ struct Claims {
     version_min: Option<u32>,
     #[n(4)]
     issuer: Option<Issuer>,
-    /// Absent from the tokens that `init` writes, and from those of older versions.
-    #[n(5)]
-    deployment_marks: Option<Vec<String>>,
+    // 5 named the deployment of a cluster folder.
     #[n(6)]
     random_serial: Option<u64>,
     #[n(7)]
@@ -70,9 +68,6 @@ pub struct TokenTerms {
     pub expires: Timestamp,
     /// See [`Caller::issuer`].
     pub issuer: Option<Issuer>,
-    /// Unless this is empty, the token is good only in a cluster that has one of these
-    /// [marks](Revocations::deployment_marks).
-    pub deployment_marks: Vec<String>,
     /// See [`Grant::check_offline`].
     pub is_offline: bool,
 }
@@ -86,7 +81,6 @@ impl TokenTerms {
             random_serial: None,
             expires: Timestamp(now().0.saturating_add_unsigned(lifetime_s)),
             issuer: None,
-            deployment_marks: Vec::new(),
             is_offline: false,
         }
     }
@@ -123,7 +117,6 @@ impl SigningKey {
             expires: terms.expires,
             version_min: terms.random_serial.map(|_| RANDOM_SERIALS_VERSION),
             issuer: terms.issuer,
-            deployment_marks: Some(terms.deployment_marks).filter(|marks| !marks.is_empty()),
             random_serial: terms.random_serial,
             is_offline: terms.is_offline.then_some(true),
         })
@@ -158,7 +151,6 @@ impl Claims {
         let Claims { grant, serial, random_serial, expires, issuer, .. } = self;
         VerifiedToken {
             caller: Caller { grant, serial, random_serial, issuer, expires, token: text.into() },
-            deployment_marks: self.deployment_marks.unwrap_or_default(),
             is_offline: self.is_offline == Some(true),
         }
     }
@@ -211,16 +203,13 @@ impl<'a> Parts<'a> {
 pub struct VerifiedToken {
     /// Who holds the token.
     pub caller: Caller,
-    /// The [marks](Revocations::deployment_marks) of the cluster that created the token, if one did.
-    pub deployment_marks: Vec<String>,
     /// Whether a cache that is cut off goes on serving it.
     pub is_offline: bool,
 }
 
 impl From<Caller> for VerifiedToken {
-    /// A token that is not bound to one deployment.
     fn from(caller: Caller) -> Self {
-        VerifiedToken { caller, deployment_marks: Vec::new(), is_offline: false }
+        VerifiedToken { caller, is_offline: false }
     }
 }
 
@@ -232,7 +221,7 @@ impl VerifiedToken {
         size_of::<Self>() + 2 * token.len() + PATH_OVERHEAD_BYTES * grant.paths.len()
     }
 
-    /// Fails if the token has been revoked, or is known to come from another deployment.
+    /// Fails if the token has been revoked.
     pub fn check_revocation(&self, revocations: &Revocations) -> Result<()> {
         if revocations.voids_caller(&self.caller) {
             return Err(Error::unauthenticated("the token has been revoked; ask for a new one"));
@@ -242,30 +231,7 @@ impl VerifiedToken {
                 "the token is from before a loss of data; get a new one, and read your files again",
             ));
         }
-        if !self.fits_deployment(revocations) && revocations.deployment_marks().next().is_some() {
-            return Err(Error::unauthenticated(
-                "the token is from another deployment of this cluster's folder; ask for a new one",
-            ));
-        }
         Ok(())
-    }
-
-    /// Like [`Self::check_revocation`], but also fails while the token's deployment cannot be told.
-    pub fn check_standing(&self, revocations: &Revocations) -> Result<()> {
-        self.check_revocation(revocations)?;
-        if !self.fits_deployment(revocations) {
-            return Err(Error::unavailable(
-                "this node does not know that its cluster has created any token; try again, and \
-                 if this lasts, the token is from another deployment, so ask for a new one",
-            ));
-        }
-        Ok(())
-    }
-
-    /// A token names all marks up to its creation, so one of them is the first that any node learns.
-    fn fits_deployment(&self, revocations: &Revocations) -> bool {
-        let marks = &self.deployment_marks;
-        marks.is_empty() || marks.iter().any(|mark| revocations.0.contains_key(mark))
     }
 
     /// Fails once the token has expired.

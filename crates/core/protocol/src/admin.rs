@@ -248,16 +248,6 @@ impl Revocations {
         serial > 0 && serial < self.first_serial_after_old_losses()
     }
 
-    /// No token's name starts with this. Before a cluster creates its first token, it revokes a random
-    /// name that does, which tells it from any other deployment of the same folder.
-    pub const DEPLOYMENT_PREFIX: &str = "\n";
-
-    /// The random names of this deployment, each with its serial. Replicas that race add one each.
-    pub fn deployment_marks(&self) -> impl Iterator<Item = (&String, &u64)> {
-        let from = (Bound::Included(Self::DEPLOYMENT_PREFIX), Bound::Unbounded);
-        self.0.range::<str, _>(from).take_while(|it| it.0.starts_with(Self::DEPLOYMENT_PREFIX))
-    }
-
     /// These revocations together with those already known. A node that lags may report fewer, and
     /// must not undo any.
     #[must_use]

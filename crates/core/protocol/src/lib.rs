@@ -71,7 +71,7 @@ pub use region::Region;
 pub use release::{ReleaseAction, ReleaseQuery, ReleaseUpdate, Releases};
 pub use request_id::RequestId;
 pub use resends::Resends;
-pub use seal::{Seal, StoreLocations};
+pub use seal::Seal;
 pub use search::{
     FoundLine, MatchedFile, RevisionPosition, SearchCursor, SearchPage, SearchQuery, SearchRequest,
 };

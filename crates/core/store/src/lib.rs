@@ -4,6 +4,8 @@
 //!   object is durable once its put returns, and every get verifies the object. Contents that have
 //!   not landed are *staged* under a separate prefix for each week, which is deleted as a whole.
 //!   It can stand for two stores in different regions.
+//! - [`ownership`] tells whose a store is, and which stores are partners. A node connects through
+//!   its [`ClusterStores`].
 //! - [`StoredRevocations`] keeps a copy of each revoked name in the blob store.
 //! - [`DiskCache`] keeps a bounded number of bytes on a local disk, and may drop any of them.
 //! - [`SingleFlight`] merges concurrent cache misses, so that a key which many callers want is
@@ -14,11 +16,12 @@
 
 mod blob;
 mod disk;
+pub mod ownership;
 mod single_flight;
 
 pub use blob::{
-    Area, BACKUP_INDEX, BlobStore, Config, Error, FOUNDERS, ReadResult, S3Config, Section,
-    StagedList, StoredRevocations, agreed_tombstones,
+    Area, BACKUP_INDEX, BlobStore, Config, Endpoints, Error, ReadResult, S3Config, Section,
 };
 pub use disk::{DiskBatch, DiskCache, StoredObject};
+pub use ownership::{ClusterStores, Recorded, StoredRevocations};
 pub use single_flight::{FetchClaim, FetchReceiver, SingleFlight};

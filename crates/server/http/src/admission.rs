@@ -164,11 +164,6 @@ async fn receive(
         None => {
             let connection = head.extensions.get::<Arc<ConnectionState>>();
             let token = app.authenticate(&head.headers, connection).await;
-            if let Ok(token) = &token
-                && !policy.while_recovering
-            {
-                app.wait_for_deployment_mark(token).await;
-            }
             let token = app.authorize(&head.headers, token, policy)?;
             // A browser's token comes out of a cookie, which the connection could not read.
             if let Some(connection) = connection {

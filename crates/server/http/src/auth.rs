@@ -1,11 +1,9 @@
 //! Who is asking, and whether a route lets that caller in.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use http::header::AUTHORIZATION;
 use http::{HeaderMap, HeaderName};
-use tokio::time::{Instant, sleep};
 use trunkline_auth::VerifiedToken;
 use trunkline_protocol::wire::{TRUNK_HEADER, VERSION_HEADER};
 use trunkline_protocol::{Error, ErrorCode, Result, VersionRange};
@@ -13,9 +11,6 @@ use trunkline_protocol::{Error, ErrorCode, Result, VersionRange};
 use crate::app::App;
 use crate::connection_state::ConnectionState;
 use crate::route_policy::RoutePolicy;
-
-const MARK_WAIT_MAX: Duration = Duration::from_secs(3);
-const MARK_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 static VERSION: HeaderName = HeaderName::from_static(VERSION_HEADER);
 static TRUNK: HeaderName = HeaderName::from_static(TRUNK_HEADER);
@@ -70,18 +65,6 @@ impl App {
         self.check_not_revoked(&token).is_ok().then_some(token)
     }
 
-    /// A cluster's first token can arrive a moment before the mark that this node must check it against.
-    pub(crate) async fn wait_for_deployment_mark(&self, token: &VerifiedToken) {
-        let is_early = || {
-            let standing = self.service.revocations().map(|known| token.check_standing(&known));
-            standing.is_some_and(|it| it.is_err_and(|error| error.is_retryable()))
-        };
-        let began = Instant::now();
-        while is_early() && began.elapsed() < MARK_WAIT_MAX && self.service.status().ready {
-            sleep(MARK_CHECK_INTERVAL).await;
-        }
-    }
-
     pub(crate) fn check_not_revoked(&self, token: &VerifiedToken) -> Result<()> {
         self.service.revocations().map_or(Ok(()), |revoked| token.check_revocation(&revoked))
     }
@@ -105,7 +88,7 @@ impl App {
         }
         let token = token?;
         if !policy.while_recovering {
-            token.check_standing(&*self.service.revocations_for(&token)?)?;
+            token.check_revocation(&*self.service.revocations_for(&token)?)?;
         }
         if token.caller.grant.role < policy.role {
             let needed = format!("{:?}", policy.role).to_lowercase();

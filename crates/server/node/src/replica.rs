@@ -29,9 +29,9 @@ use trunkline_replica::{
 use trunkline_search::SearchForwarder;
 use trunkline_sign_in::{SignIn, SignInConfig};
 use trunkline_state::{ENTRY_BYTES, FEATURE_LEVEL};
-use trunkline_store::BlobStore;
+use trunkline_store::ClusterStores;
 
-use crate::bootstrap_record::{BootstrapRecord, check_second_store, recognise_store};
+use crate::bootstrap_record::{BootstrapRecord, check_a_store_is_mounted};
 use crate::disk_gauges::DiskGauges;
 use crate::peer_loopback::LoopbackTransport;
 use crate::peer_tls::TlsTransport;
@@ -130,11 +130,18 @@ pub enum ReplicaError {
          new folder"
     )]
     AlreadyBootstrapped(String),
-    /// The blob store's folder is not the one in which the trunk was bootstrapped.
+    /// The blob store lacks the label that was written together with this trunk's keys.
+    #[error(
+        "the blob store lacks the label that `trunkline init` left for this trunk. If it is a folder, \
+         mount the volume that `init` saw. If `init` ran without that volume, or the store has been \
+         emptied since, run `trunkline init` with a new `--dir`, on a machine that reaches the store. \
+         For a restored cluster, run `trunkline restore` into that folder first"
+    )]
+    NotLabelled,
+    /// The blob store's folder may be a bare mount point.
     #[error(
         "{} is not this trunk's blob store, since it has no folder `founders`: mount its volume. If \
-         the cluster is new, run `trunkline cluster bootstrap`; if the store is lost for good, make \
-         that folder",
+         the store is lost for good, make that folder, and repair the store with `trunkline restore`",
         .0.display()
     )]
     StoreMissing(PathBuf),
@@ -191,7 +198,7 @@ pub async fn create_replica(
     if let Some(survivor) = &config.survivor {
         return Err(ReplicaError::AlreadyBootstrapped(survivor.clone()));
     }
-    let record = BootstrapRecord::check_absent(config, &trunk, attempt).await?;
+    let record = BootstrapRecord::check_absent(config, trunk_id, attempt).await?;
     let _lock = lock(&config.data_dir).map_err(in_folder)?;
     let state = State::new(state_folder(config.data_dir.join("state")), Threads::pool());
     let mut history = history.into_iter().peekable();
@@ -224,18 +231,18 @@ pub async fn run_replica(
     let key = SigningKey::load(&config.signing_key)?;
     let sign_in = SignIn::new(&config.sign_in, &config.signing_key)
         .map_err(|error| ReplicaError::Config(error.message))?;
-    let store = BlobStore::open_for_node(&config.store, config.second_store.as_ref())?;
-    recognise_store(&config, &store).await?;
-    check_second_store(&store).await?;
-    store.require_volumes_of(&config.data_dir);
+    check_a_store_is_mounted(&config).await?;
     let _lock = lock(&config.data_dir).map_err(in_folder)?;
     let anchor = Anchor::new(format_mark(&config.data_dir, *FORMATS.start())).map_err(in_folder)?;
     let _gauges = DiskGauges::start(&config.data_dir, config.stores());
     let state = State::new(state_folder(config.data_dir.join("state")), Threads::pool());
+    let trunks = [&config.earlier_trunks[..], &[key.trunk()]].concat();
+    let stores =
+        ClusterStores::open(&Vec::from_iter(config.stores()), trunks, state.recorded_stores())?;
     let derived = derived_folder(config.data_dir.join("derived"));
     let derived = Derived::open(derived, config.limits.tree_cache_bytes).map_err(in_folder)?;
     let log_runtime = LogRuntime::new().map_err(in_folder)?;
-    let log = log_runtime.start(&config, &key, state.clone(), &store).await?;
+    let log = log_runtime.start(&config, &key, state.clone(), &stores).await?;
 
     let public_key = key.public();
     let (replica, mut tasks) = Replica::start(ReplicaComponents {
@@ -253,7 +260,7 @@ pub async fn run_replica(
         log: log.clone(),
         state: state.clone(),
         derived,
-        store,
+        stores,
     });
 
     let stop_serving = CancellationToken::new();
@@ -416,7 +423,7 @@ impl LogRuntime {
         config: &ReplicaConfig,
         key: &SigningKey,
         state: State,
-        store: &BlobStore,
+        stores: &ClusterStores,
     ) -> Result<Consensus, ReplicaError> {
         let runtime = self.0.as_ref().expect("it is taken only on drop");
         let me = config.members.iter().find(|member| member.name == config.name);
@@ -425,7 +432,7 @@ impl LogRuntime {
         let seeds = config.members.iter().map(|member| member.address.clone()).collect();
         let is_survivor = config.survivor.as_ref() == Some(&config.name);
         let (earlier, members) = (config.earlier_trunks.clone(), config.members.clone());
-        let takeover = TrunkTakeover::new(earlier, members, state.clone(), store.clone());
+        let takeover = TrunkTakeover::new(earlier, members, state.clone(), stores.clone());
         let settings = consensus::Config {
             earlier_cluster_ids: config.earlier_trunks.iter().map(TrunkId::to_string).collect(),
             takeover: is_survivor.then(|| Arc::new(takeover) as _),
@@ -445,7 +452,7 @@ impl LogRuntime {
             open_transport(config)?
         };
         let disk = Arc::new(DiskLog::new(config.data_dir.join("log")));
-        let witness = Arc::new(StoreWitness::new(store.clone(), key.trunk()));
+        let witness = Arc::new(StoreWitness::new(stores.blobs().clone(), key.trunk()));
         let state = Arc::new(state);
         let started = runtime.spawn(Consensus::start(settings, state, disk, transport, witness));
         let started = started.await.unwrap_or_else(|panic| Err(io::Error::other(panic)));

@@ -80,7 +80,7 @@ impl ReadService for RegionalCache {
         match self.known_revocations() {
             Err(error) if token.is_offline => {
                 let last_known = self.trunk.last_known_revocations().ok_or(error)?;
-                token.check_standing(&last_known)?;
+                token.check_revocation(&last_known)?;
                 self.objects.peers.borrow_token(Some(&token.caller.token));
                 Ok(last_known)
             }

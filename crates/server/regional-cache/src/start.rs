@@ -13,7 +13,7 @@ use trunkline_client::Client;
 use trunkline_follower::keep_erasing;
 use trunkline_model::TrunkId;
 use trunkline_repo::{PieceWeight, Popularity};
-use trunkline_store::{BlobStore, DiskCache, StoredRevocations};
+use trunkline_store::{BlobStore, ClusterStores, DiskCache, StoredRevocations};
 
 use crate::congestion::CongestionProbe;
 use crate::limits::{
@@ -79,7 +79,10 @@ async fn assemble(
     let near_region =
         (!config.fills_from.is_empty()).then(|| connect(config, &config.fills_from, trunk_id));
     let near_region = near_region.transpose()?.map(|client| client.with_deadline(REGION_RETRY_FOR));
-    let open_store = |first| BlobStore::open_for_node(first, config.second_store.as_ref());
+    let open_store = |first| {
+        let configs = Vec::from_iter(std::iter::once(first).chain(&config.second_store));
+        ClusterStores::open_without_log(&configs, trunk_id)
+    };
     let store = config.store.as_ref().map(open_store).transpose()?;
     // A cache never writes to the blob store.
     let store = store.as_ref().map(BlobStore::reading_older_keys);

@@ -9,10 +9,9 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::Instant;
 use trunkline_consensus::{Duties, Member};
-use trunkline_model::TrunkId;
 use trunkline_protocol::{AuditEntry, AuditKind};
 use trunkline_state::{BatchNumber, Command};
-use trunkline_store::{self as store, BlobStore};
+use trunkline_store::{self as store, ClusterStores};
 
 use crate::State;
 
@@ -43,9 +42,8 @@ impl FailingPuts {
 }
 
 pub(crate) struct LeaderDuties {
-    trunk: TrunkId,
     state: State,
-    store: BlobStore,
+    stores: ClusterStores,
     /// Beyond this size, the uploads that no land has named must go to the store too.
     held_bytes_max: u64,
     /// The runtime that serves requests. The log has another.
@@ -60,16 +58,14 @@ pub(crate) struct LeaderDuties {
 
 impl LeaderDuties {
     pub fn new(
-        trunk: TrunkId,
         state: State,
-        store: BlobStore,
+        stores: ClusterStores,
         held_bytes_max: u64,
         failing_puts: FailingPuts,
     ) -> Self {
         Self {
-            trunk,
             state,
-            store,
+            stores,
             held_bytes_max,
             runtime: Handle::current(),
             last_check: Mutex::default(),
@@ -80,7 +76,7 @@ impl LeaderDuties {
     }
 
     async fn can_put_probe(&self) -> bool {
-        self.store.put_named(PROBE_NAME, Bytes::from_static(&PROBE_VALUE)).await.is_ok()
+        self.stores.blobs().put_named(PROBE_NAME, Bytes::from_static(&PROBE_VALUE)).await.is_ok()
     }
 
     /// Writes cost money, so a leader tries one only while its write-behind is getting nowhere.
@@ -97,7 +93,7 @@ impl LeaderDuties {
         } else if is_waiting && was_waiting {
             passes_once(|| self.can_put_probe()).await
         } else {
-            passes_once(|| async { self.store.get_named(PROBE_NAME).await.is_ok() }).await
+            passes_once(|| async { self.stores.blobs().get_named(PROBE_NAME).await.is_ok() }).await
         }
     }
 }
@@ -129,7 +125,7 @@ impl Duties for LeaderDuties {
 
     async fn can_store(&self, is_leader: bool) -> bool {
         // The probes below judge a store that does not answer.
-        let trust = self.store.check_may_hold_only_copy(self.trunk, self.state.info().seal).await;
+        let trust = self.stores.check_may_hold_only_copy().await;
         if let Err(store::Error::Config(_)) = trust {
             return false;
         }

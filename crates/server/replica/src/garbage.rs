@@ -8,7 +8,8 @@ use std::time::Duration;
 use metrics::{counter, gauge};
 use tokio::time::{sleep, timeout};
 use trunkline_consensus::Role;
-use trunkline_state::{AUTHORITY_FEATURE_LEVEL, Command, StateInfo, TICKS_PER_WEEK};
+use trunkline_state::{Command, StateInfo, TICKS_PER_WEEK};
+use trunkline_store::ownership::claims::collect_garbage;
 
 use crate::service::Replica;
 
@@ -16,20 +17,7 @@ const RETRY_PAUSE_MAX: Duration = Duration::from_secs(10);
 
 /// Runs for as long as it is polled.
 pub(crate) async fn keep_collecting(replica: Replica) {
-    tokio::join!(count_ticks(&replica), delete_closed_weeks(&replica), announce(&replica));
-}
-
-/// Tells the other trunks of the blob store that no replica of this one can run release 0.2.0 any more.
-async fn announce(replica: &Replica) {
-    replica.state.reach(|info| info.feature_level >= AUTHORITY_FEATURE_LEVEL).await;
-    let (store, trunk) = (&replica.store, replica.trunk_id());
-    let attempt = async || match store.is_announced(trunk).await? {
-        true => Ok(()),
-        false => store.announce(trunk).await,
-    };
-    while !is_leader(replica) || attempt().await.is_err() {
-        sleep(RETRY_PAUSE_MAX).await;
-    }
+    tokio::join!(count_ticks(&replica), delete_closed_weeks(&replica));
 }
 
 fn tick_length(replica: &Replica) -> Duration {
@@ -65,7 +53,7 @@ async fn delete_closed_weeks(replica: &Replica) {
         replica.state.reach(move |info| info.first_open_week() > deleted_before).await;
         let first_open = replica.state.info().first_open_week();
         if is_leader(replica) {
-            match replica.store.collect_garbage(replica.trunk_id(), first_open).await {
+            match collect_garbage(&replica.store, replica.trunk_id(), first_open).await {
                 Ok(weeks) => {
                     counter!("trunkline_staging_weeks_deleted_total").increment(weeks.len() as u64);
                     if !weeks.is_empty() {

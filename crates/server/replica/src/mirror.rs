@@ -25,7 +25,8 @@ use trunkline_protocol::{Error, Result, new_retry_id};
 use trunkline_state::{
     Command, RetainedNumber, StagedReceipt, StateInfo, Tables, disk_error, unstored_object,
 };
-use trunkline_store::{self as store, Area, BlobStore, FOUNDERS, Section};
+use trunkline_store::ownership::partners::{note_partners, pair_id};
+use trunkline_store::{self as store, Area, BlobStore, Section};
 
 use crate::service::{Replica, erasing, stored_revocations, will_be_stored};
 use crate::witness::POINTERS;
@@ -123,7 +124,8 @@ async fn check(
     copies.report(are_matched);
     let stamps = [stamps.0?, stamps.1?];
     for store in pair {
-        store.check_is_not_retired(replica.trunk_id(), replica.state.info().seal).await?;
+        store.check_guards().await?;
+        replica.stores.check_is_not_retired(store).await?;
     }
     if are_matched && !stamps.iter().all(names_these_stores) {
         // The same stores have new addresses, which needs no comparison.
@@ -143,10 +145,6 @@ async fn check(
     erasing::request_if_older(replica).await;
     if !are_matched {
         replica.extra_erasures.request();
-        for store in pair {
-            let warn = |cause: &_| tracing::warn!(%cause, "cannot fill a blob store");
-            store.check_is_no_backup().await.inspect_err(warn)?;
-        }
         // A stamp from an earlier partner must not vouch for this one, should this one go down.
         try_join(pair[0].put_named(&name, Bytes::new()), pair[1].put_named(&name, Bytes::new()))
             .await?;
@@ -213,7 +211,7 @@ fn comparison_id(stamp: &Option<Bytes>, batch: RetainedNumber) -> Option<&[u8]> 
 async fn make_partners(replica: &Replica, pair: &Pair) -> Result<()> {
     let (trunk, recorded) = (replica.trunk_id(), replica.state.info().store_pair);
     if recorded.is_some() {
-        if replica.store.pair_id(trunk).await? == recorded {
+        if pair_id(&replica.store, trunk).await? == recorded {
             return Ok(());
         }
         replica.propose(Command::RecordStorePair(None).encode()).await?;
@@ -223,27 +221,22 @@ async fn make_partners(replica: &Replica, pair: &Pair) -> Result<()> {
         stored_revocations::fill(replica, store).await?;
     }
     let new_id = || u128::from_le_bytes(new_retry_id().0) as u64;
-    replica.store.note_partners(trunk, new_id).await?;
-    let record = Command::RecordStorePair(replica.store.pair_id(trunk).await?);
+    note_partners(&replica.store, trunk, new_id).await?;
+    let record = Command::RecordStorePair(pair_id(&replica.store, trunk).await?);
     replica.propose(record.encode()).await.map(drop)
 }
 
-/// Copies the guard's records, the revocations and the notes of the bootstrap. None of them ever changes.
+/// Copies the guard's records and the revocations. None of them ever changes.
 async fn copy_records(replica: &Replica, pair: &Pair) -> Result<()> {
     make_partners(replica, pair).await?;
     for store in pair {
-        seals::seal_if_new(replica, store).await?;
         seals::seal_if_missed(replica, store).await?;
     }
-    for kind in ["positions", "revocations", FOUNDERS] {
+    for kind in ["positions", "revocations"] {
         let folder = format!("{kind}/{}", replica.trunk_id());
         let (first, second) =
             try_join(pair[0].list_named(&folder), pair[1].list_named(&folder)).await?;
         for (source, target, names) in differences(pair, [first, second]) {
-            if kind == FOUNDERS && !names.is_empty() {
-                // An empty folder may have replaced the target since the check above.
-                seals::seal_if_new(replica, target).await?;
-            }
             // An older pointer in the place of a lost one would hide the loss.
             for name in names.into_iter().filter(|name| !POINTERS.contains(&name.as_str())) {
                 let name = format!("{folder}/{name}");

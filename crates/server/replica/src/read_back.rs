@@ -323,6 +323,6 @@ pub(crate) async fn find_lost(
             }
         }
     }
-    // A copy beneath the mount point proves nothing.
-    store.check_mounted().await.map(|()| lost)
+    // A copy beneath the mount point, or an emptied bucket, proves nothing.
+    store.check_guards().await.map(|()| lost)
 }

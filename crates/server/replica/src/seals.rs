@@ -1,8 +1,8 @@
-//! Tells the blob store from any other, and its folder from whatever lies beneath its mount point.
+//! Seals the blob stores, so that no older copy of one passes for it. The leader does it.
 //!
-//! The leader leaves a numbered *seal* in the folder, and then records the number in the log. Every
+//! The leader leaves a numbered *seal* in a folder, and then records the number in the log. Every
 //! replica uses the folder only while it holds that seal or a later one. An older copy of the folder
-//! cannot gain a later seal, because writing one is such a use.
+//! cannot gain a later seal, because writing one is such a use. No store without a label gains one either.
 //!
 //! The replicas drop a content only after a seal that is newer than its put. So a folder that passes
 //! for the store has every content that the replicas lack.
@@ -10,23 +10,21 @@
 //! While one of two folders is down, the other is still sealed. The log then also says which store was
 //! left out, and which seal that store must hold when it returns.
 //!
-//! Each new leader seals a bucket too, and the log says where the stores are. A replica whose configuration
-//! names none of them puts no content, and releases none.
-//!
-//! A bucket may lose its newest writes, so its newest seal cannot be required. If it is the only store, each
-//! round of [reading back](crate::read_back) begins with a seal, which is read back with the round's
-//! contents. The log requires that seal before the replicas drop them.
+//! Each new leader seals a bucket too. A bucket may lose its newest writes, so its newest seal cannot be
+//! required. If it is the only store, each round of [reading back](crate::read_back) begins with a seal,
+//! which is read back with the round's contents. The log requires that seal before the replicas drop them.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::TryFutureExt;
-use futures::future::join_all;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 use trunkline_protocol::Seal;
 use trunkline_state::{Command, StateInfo};
-use trunkline_store::{self as store, BlobStore, FOUNDERS};
+use trunkline_store::ownership::labels::{Labels, Standing};
+use trunkline_store::ownership::partners::partner_id;
+use trunkline_store::{self as store, BlobStore};
 
 use crate::service::Replica;
 use crate::write_behind::{RETRY_PAUSE, propose, until_done};
@@ -34,8 +32,6 @@ use crate::write_behind::{RETRY_PAUSE, propose, until_done};
 /// A copy of the folder can pass for the original for this long. What is put into it meanwhile is
 /// still retained when the original returns.
 pub(crate) const SEAL_INTERVAL: Duration = Duration::from_secs(60);
-
-const VOLUME_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A leader may stop between writing a seal and recording it, and a copy of the folder then holds that
 /// seal. So each term has numbers of its own.
@@ -58,32 +54,7 @@ fn read_back_number(replica: &Replica, info: &StateInfo) -> Option<u64> {
     info.seal.filter(|seal| seal.trunk == replica.trunk_id())?.read_back
 }
 
-/// Keeps this replica from using any folder but the blob store. Runs for as long as it is polled.
-pub(crate) async fn keep_requiring(replica: Replica) {
-    let replica = &replica;
-    let follow_seals = async {
-        let mut known = None;
-        loop {
-            known = replica.state.reach(move |info| info.seal != known).await.seal;
-            replica.store.require_recorded_seal(replica.trunk_id(), known);
-        }
-    };
-    let follow_volume = |store: BlobStore| async move {
-        loop {
-            // Without a seal, an older copy could be noted as the store.
-            let info = replica.state.reach(|info| info.seal.is_some()).await;
-            store.require_recorded_seal(replica.trunk_id(), info.seal);
-            if let Err(cause) = store.follow_volumes().await {
-                tracing::debug!(%cause, "cannot follow the blob store's volume; trying again");
-            }
-            sleep(VOLUME_CHECK_INTERVAL).await;
-        }
-    };
-    let folders = replica.store.each().into_iter().filter(BlobStore::is_folder);
-    tokio::join!(follow_seals, join_all(Vec::from_iter(folders.map(follow_volume))));
-}
-
-/// The leader's part.
+/// Lives for as long as one leadership.
 #[derive(Default)]
 pub(crate) struct Sealer {
     /// When this leader began to write the newest seal that it has recorded.
@@ -108,14 +79,18 @@ impl Sealer {
     }
 
     async fn record_stores(&self, replica: &Replica) -> Result<(), store::Error> {
+        let is_alone = replica.store.each().len() == 1;
         loop {
             wait_until_trusted(replica).await;
             let (has_sealed, info) = (self.sealed_at.lock().await.is_some(), replica.state.info());
-            let recorded = info.seal.and_then(|seal| seal.locations);
-            if has_sealed && recorded == Some(replica.store.locations()) {
+            // A single store is trusted only once it names no partner, so the other has been removed.
+            if !has_sealed || is_alone && left_out(replica, &info).is_some() {
+                self.seal_after(replica, Instant::now()).await?;
+            } else if is_alone && info.store_pair.is_some() {
+                propose(replica, Command::RecordStorePair(None)).await;
+            } else {
                 return Ok(());
             }
-            self.seal_after(replica, Instant::now()).await?;
         }
     }
 
@@ -148,7 +123,7 @@ impl Sealer {
 
     /// If the only store is a bucket, gives it a seal that is newer than every put so far.
     pub(crate) async fn seal_round(&self, replica: &Replica) -> Option<u64> {
-        if !has_only_a_bucket(replica) {
+        if !replica.stores.is_only_a_bucket() {
             return None;
         }
         let put = || async {
@@ -158,7 +133,7 @@ impl Sealer {
                 recorded_number(replica, &info).max(self.last_round.load(Ordering::Relaxed)) + 1;
             self.last_round.store(number, Ordering::Relaxed);
             let required = read_back_number(replica, &info).unwrap_or(0);
-            replica.store.put_seal(replica.trunk_id(), required, number).await.map(|()| number)
+            replica.stores.put_seal(&replica.store, required, number).await.map(|()| number)
         };
         Some(until_done("seal the bucket", put).await)
     }
@@ -170,7 +145,8 @@ impl Sealer {
             let began = Instant::now();
             let seal = put_next_seal(replica).await?;
             propose(replica, Command::RecordSeal(seal)).await;
-            replica.store.require_recorded_seal(replica.trunk_id(), Some(seal));
+            // This replica requires the seal only once it has applied the record.
+            catch_up(replica).await;
             *sealed_at = Some(began);
         }
         Ok(())
@@ -180,8 +156,8 @@ impl Sealer {
 /// Makes the log require the seal of a round. The result is false if the bucket has lost that seal.
 pub(crate) async fn require_round(replica: &Replica, number: u64) -> bool {
     let read = || async {
-        let is_held = replica.store.has_seal(replica.trunk_id(), number).await?;
-        check_is_trusted(replica).await.map(|()| is_held)
+        let is_held = replica.stores.has_seal(number).await?;
+        replica.stores.check_may_hold_only_copy().await.map(|()| is_held)
     };
     if !until_done("read the seal back", read).await {
         return false;
@@ -196,10 +172,6 @@ pub(crate) async fn require_round(replica: &Replica, number: u64) -> bool {
     }
 }
 
-pub(crate) fn has_only_a_bucket(replica: &Replica) -> bool {
-    matches!(&replica.store.each()[..], [only] if !only.is_folder())
-}
-
 /// A new leader may not have applied the newest seal yet, and would take an older copy or a retired store.
 async fn catch_up(replica: &Replica) {
     while replica.confirm().await.is_err() {
@@ -209,91 +181,63 @@ async fn catch_up(replica: &Replica) {
 
 async fn wait_until_trusted(replica: &Replica) {
     catch_up(replica).await;
-    until_done("rely on the blob store", || check_is_trusted(replica)).await
+    until_done("rely on the blob store", || replica.stores.check_may_hold_only_copy()).await
 }
 
-/// Fails unless this replica's stores may hold the only copy of a content.
-pub(crate) async fn check_is_trusted(replica: &Replica) -> Result<(), store::Error> {
-    replica.store.check_may_hold_only_copy(replica.trunk_id(), replica.state.info().seal).await
-}
-
-/// Seals every store, or one of two. A folder is left out only if the other store can name it.
+/// Seals every store, or one of two. A store is left out only if the other can name it.
 async fn put_next_seal(replica: &Replica) -> Result<Seal, store::Error> {
     let (trunk, info, stores) = (replica.trunk_id(), replica.state.info(), replica.store.each());
     let (previous, excused) = (recorded_number(replica, &info), left_out(replica, &info));
-    replica.store.require_recorded_seal(trunk, info.seal);
-    replica.store.check_has_recorded_store(trunk, info.seal).await?;
-    replica.store.check_is_no_older_copy(trunk, info.seal).await?;
+    replica.stores.check_is_current().await?;
     for store in stores.iter().filter(|store| stores.len() > 1 && store.is_folder()) {
         // A leader with the old configuration can excuse a new folder only as its store's partner.
-        let is_new = store.list_named(FOUNDERS).await.is_ok_and(|names| names.is_empty());
-        if is_new && store.partner_id(trunk).await?.is_none() {
+        let is_new = replica.stores.standing_of(store).await.is_ok_and(|it| it != Standing::Used);
+        if is_new && partner_id(store, trunk).await?.is_none() {
             return Err(store::Error::Unavailable("the new folder has no partner yet".into()));
         }
     }
-    let locations = match replica.store.is_half_of_pair(trunk, info.seal).await? {
-        true => info.seal.and_then(|seal| seal.locations),
-        false => Some(replica.store.locations()),
-    };
     let number = first_number_of_term(replica).max(previous + 1);
-    let read_back = read_back_number(replica, &info).filter(|_| has_only_a_bucket(replica));
-    let seal = Seal { trunk, number, left_out: None, locations, read_back };
-    let (mut sealed, mut failure, mut folder_failure) = (Vec::new(), None, None);
+    let read_back = read_back_number(replica, &info).filter(|_| replica.stores.is_only_a_bucket());
+    let seal = Seal { trunk, number, left_out: None, locations: None, read_back };
+    let (mut sealed, mut failure) = (Vec::new(), None);
     for store in &stores {
-        if store.is_folder() || locations.is_some() {
-            let check = store.check_is_not_retired(trunk, info.seal);
-            match check
-                .and_then(|()| store.put_seal(trunk, read_back.unwrap_or(previous), number))
-                .await
-            {
-                Ok(()) => sealed.push(store),
-                Err(cause) if store.is_folder() => folder_failure = Some(cause),
-                // The bucket may be a retired one, and only a folder's seal cannot wait for it.
-                Err(cause)
-                    if !store.has_recorded_location(trunk, info.seal)
-                        && !stores.iter().any(BlobStore::is_folder) =>
-                {
-                    return Err(cause);
-                }
-                Err(cause) => failure = Some(cause),
-            }
+        let put = |()| replica.stores.put_seal(store, read_back.unwrap_or(previous), number);
+        match replica.stores.check_is_not_retired(store).and_then(put).await {
+            Ok(()) => sealed.push(store),
+            Err(cause) => failure = Some((store, cause)),
         }
     }
     let absent = match sealed[..] {
-        [] => return Err(folder_failure.or(failure).expect("a store was to be sealed")),
         // The partner may also be a store that this leader's configuration does not name yet.
-        [only] => only.partner_id(trunk).await?,
+        [only] => partner_id(only, trunk).await?,
         _ => None,
     };
-    let Some(absent) = absent else { return folder_failure.map_or(Ok(seal), Err) };
-    let left_out = excused.filter(|(id, _)| *id == absent).or(Some((absent, previous)));
-    Ok(Seal { left_out, ..seal })
-}
-
-/// A new folder passes without a seal only while its subfolder for the notes is empty. Call this before
-/// adding a note.
-pub(crate) async fn seal_if_new(replica: &Replica, store: &BlobStore) -> Result<(), store::Error> {
-    if store.is_folder() && store.list_named(FOUNDERS).await?.is_empty() {
-        let newest = || recorded_number(replica, &replica.state.info());
-        store.put_seal(replica.trunk_id(), newest().saturating_sub(1), newest()).await?;
-        store.require_seal(replica.trunk_id(), newest());
+    match (absent, failure) {
+        (Some(absent), _) => {
+            let left_out = excused.filter(|(id, _)| *id == absent).or(Some((absent, previous)));
+            Ok(Seal { left_out, ..seal })
+        }
+        // A bucket need not hold the newest seal, and a folder's seal cannot wait for it.
+        (None, Some((failed, _)))
+            if !failed.is_folder() && sealed.iter().any(|it| it.is_folder()) =>
+        {
+            Ok(seal)
+        }
+        (None, Some((_, cause))) => Err(cause),
+        (None, None) => Ok(seal),
     }
-    Ok(())
 }
 
-/// Gives a recorded bucket the seal that it has missed. A replica with another address for it needs that.
+/// Gives one store of a pair the recorded seal, if it is new or is a bucket that has missed the seal.
+/// Call this once the store has a partner.
 pub(crate) async fn seal_if_missed(
     replica: &Replica,
     store: &BlobStore,
 ) -> Result<(), store::Error> {
-    let (trunk, locations) = (replica.trunk_id(), Some(replica.store.locations()));
-    let seal =
-        replica.state.info().seal.filter(|it| it.trunk == trunk && it.locations == locations);
-    if let Some(Seal { number, .. }) = seal
-        && !store.is_folder()
-        && store.newest_seal(trunk).await? < Some(number)
-    {
-        store.put_seal(trunk, 0, number).await?;
+    let number = recorded_number(replica, &replica.state.info());
+    let newest = Labels::read(store).await?.newest_seal(replica.trunk_id());
+    if number > 0 && newest < Some(number) && (newest.is_none() || !store.is_folder()) {
+        replica.stores.put_seal(store, 0, number).await?;
     }
     Ok(())
 }

@@ -14,7 +14,8 @@ use trunkline_consensus::{Member, Position, Takeover, Witness};
 use trunkline_model::TrunkId;
 use trunkline_protocol::{AuditEntry, AuditKind, Revocations};
 use trunkline_state::{Command, PURGE_FEATURE_LEVEL};
-use trunkline_store::{BlobStore, StoredRevocations};
+use trunkline_store::ownership::claims::collected_before;
+use trunkline_store::{ClusterStores, StoredRevocations};
 
 use crate::feature_level::BASE_LEVEL;
 use crate::{State, StoreWitness};
@@ -28,7 +29,7 @@ pub struct TrunkTakeover {
     earlier_trunks: Vec<TrunkId>,
     members: Vec<Member>,
     state: State,
-    store: BlobStore,
+    stores: ClusterStores,
     runtime: Handle,
 }
 
@@ -38,9 +39,9 @@ impl TrunkTakeover {
         earlier_trunks: Vec<TrunkId>,
         members: Vec<Member>,
         state: State,
-        store: BlobStore,
+        stores: ClusterStores,
     ) -> Self {
-        TrunkTakeover { earlier_trunks, members, state, store, runtime: Handle::current() }
+        TrunkTakeover { earlier_trunks, members, state, stores, runtime: Handle::current() }
     }
 
     fn audit_event(&self) -> Option<Command> {
@@ -56,19 +57,18 @@ impl TrunkTakeover {
     async fn close(self) -> io::Result<Vec<Bytes>> {
         let (known, mut commands) = (self.state.progress().revocations, Vec::new());
         let event = self.audit_event();
-        // An older copy of the folder would lack revocations, and the real store would stay open.
-        if let Some(seal) = self.state.info().seal {
-            self.store.require_recorded_seal(seal.trunk, Some(seal));
-        }
+        // An older copy of a store would lack revocations, and the real store would stay open.
+        self.stores.check_is_current().await.map_err(io::Error::other)?;
+        let store = self.stores.blobs();
         let mut first_kept = 0;
         for trunk in self.earlier_trunks {
             // A replica that returns with the old keys then starts no more. A node that runs with them
             // gets no more news of revocations, and stops serving when its lease ends.
-            StoreWitness::new(self.store.clone(), trunk).add_commit(Position::CLOSED).await?;
-            let copies = StoredRevocations::new(self.store.clone(), trunk);
+            StoreWitness::new(store.clone(), trunk).add_commit(Position::CLOSED).await?;
+            let copies = StoredRevocations::new(store.clone(), trunk);
             let Revocations(missing, tombstones) =
                 copies.close(&known).await.map_err(io::Error::other)?;
-            let kept = self.store.collected_before(trunk).await.map_err(io::Error::other)?;
+            let kept = collected_before(store, trunk).await.map_err(io::Error::other)?;
             first_kept = first_kept.max(kept);
             for tombstone in tombstones.iter() {
                 commands.push(Command::RaiseFeatureLevel(PURGE_FEATURE_LEVEL));
@@ -78,6 +78,8 @@ impl TrunkTakeover {
                 missing.into_iter().map(|(name, through)| Command::Revoke { name, through }),
             );
         }
+        // The store may have been swapped meanwhile.
+        self.stores.check_is_current().await.map_err(io::Error::other)?;
         // Numbers of lands and versions may have been lost, exactly as if a backup had been restored.
         commands.push(Command::RaiseFeatureLevel(BASE_LEVEL));
         commands.push(Command::FinishRestore);

@@ -23,6 +23,7 @@ use tokio_util::task::AbortOnDropHandle;
 use trunkline_consensus::{NewestRecord, Position, Witness};
 use trunkline_model::TrunkId;
 use trunkline_store::BlobStore;
+use trunkline_store::ownership::partners::lacks_partner;
 
 /// A listing that runs beside a put and a deletion still finds a record.
 const RECORDS_KEPT: usize = 3;
@@ -352,7 +353,7 @@ impl Witness for StoreWitness {
 
     async fn is_partial(&self) -> io::Result<bool> {
         let (store, trunk) = (self.store.clone(), self.trunk);
-        let check = async move { store.lacks_partner(trunk).await };
+        let check = async move { lacks_partner(&store, trunk).await };
         AbortOnDropHandle::new(self.runtime.spawn(check)).await?.map_err(io::Error::other)
     }
 
@@ -385,7 +386,8 @@ impl Witness for StoreWitness {
 mod tests {
     use std::fs;
 
-    use trunkline_store::{Config, FOUNDERS};
+    use trunkline_store::ownership::handover::Candidate;
+    use trunkline_store::{ClusterStores, Config};
 
     use super::*;
 
@@ -474,11 +476,12 @@ mod tests {
     #[tokio::test]
     async fn a_store_that_was_down_does_not_vouch_for_one_that_has_lost_its_folder() {
         let root = tempfile::tempdir().unwrap();
-        let [first, second] = ["first", "second"].map(|name| {
-            fs::create_dir_all(root.path().join(name).join(FOUNDERS)).unwrap();
-            Config::Folder(root.path().join(name))
-        });
-        let stores = BlobStore::open_for_node(&first, Some(&second)).unwrap();
+        let [first, second] =
+            ["first", "second"].map(|name| Config::Folder(root.path().join(name)));
+        for config in [&first, &second] {
+            Candidate::for_new_trunk(config).unwrap().give_as_new(TrunkId([0; 16])).await.unwrap();
+        }
+        let stores = ClusterStores::open_without_log(&[&first, &second], TrunkId([0; 16])).unwrap();
         let witness = StoreWitness::new(stores, TrunkId([0; 16]));
         witness.add(at(1), "both".into()).await.unwrap();
         witness.each()[0].add(at(2), "first".into()).await.unwrap();

@@ -334,8 +334,7 @@ async fn put(replica: Replica, group: Group) -> Vec<u64> {
     let replica = &replica;
     let puts = by_area.iter().map(|(area, objects)| {
         until_stored(replica, "put contents", move || async move {
-            let recorded = replica.state.info().seal;
-            replica.store.check_has_recorded_store(replica.trunk_id(), recorded).await?;
+            replica.stores.check_is_recognised().await?;
             replica.store.put_all_in(*area, objects.clone()).await
         })
     });

@@ -58,9 +58,6 @@ pub const RETENTION_FEATURE_LEVEL: u32 = 5;
 /// From this level on, the state records which nodes have confirmed the revocations.
 pub const INFORMED_NODES_FEATURE_LEVEL: u32 = 5;
 
-/// From this level on, buckets are sealed too, and a seal says where the cluster's blob stores are.
-pub const STORE_LOCATIONS_FEATURE_LEVEL: u32 = 6;
-
 /// From this level on, a version is renewed by each version and candidate that contains it.
 pub const KEPT_PARTS_FEATURE_LEVEL: u32 = 6;
 

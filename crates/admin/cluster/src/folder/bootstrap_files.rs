@@ -32,7 +32,7 @@ pub(crate) fn write_bootstrap_files(cluster: &ClusterFolder) -> Result<()> {
 }
 
 /// Removes the files once the cluster runs, so that a node folder that is copied or emptied later
-/// cannot start a second cluster.
+/// joins the cluster without an attempt to bootstrap.
 pub(crate) fn remove_bootstrap_files(cluster: &ClusterFolder) -> io::Result<()> {
     cluster
         .nodes()

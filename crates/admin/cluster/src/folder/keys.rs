@@ -27,12 +27,9 @@ pub struct ClusterKeys {
 }
 
 impl ClusterKeys {
-    /// Loads the keys, and creates those that are missing. Existing keys are never replaced.
-    pub fn open(folder: &Path, may_create: bool, tls: bool) -> Result<Self> {
+    /// Loads the keys, and creates the certificate authority if that is needed and missing.
+    pub fn open(folder: &Path, tls: bool) -> Result<Self> {
         let signing_file = folder.join(SIGNING_KEY);
-        if may_create && !signing_file.exists() {
-            new_signing_key().save(&signing_file)?;
-        }
         let open = if folder.join("ca.pem").exists() {
             CertificateAuthority::open
         } else {
@@ -138,7 +135,7 @@ impl ClusterKeys {
     }
 }
 
-fn new_signing_key() -> SigningKey {
+pub fn new_signing_key() -> SigningKey {
     SigningKey::generate(TrunkId(rand::random()))
 }
 

@@ -14,6 +14,7 @@
 pub(crate) mod bootstrap_files;
 mod checks;
 mod keys;
+mod labels;
 mod nodes;
 mod paths;
 mod restored;
@@ -50,13 +51,11 @@ const KEYS: &str = "keys";
 const NEW_KEYS_MARK: &str = "keys.new";
 const TOKEN_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 const UNAUDITED_TOKEN: &str = "token.unaudited";
-/// Exists until the audit stream has the tokens with which the trunk began. It holds the first
-/// admin token, if that was replaced in the meantime.
+/// Exists until the audit stream has the tokens with which the trunk began. It may hold a first
+/// admin token that has been replaced since.
 const UNAUDITED_FOUNDING: &str = "keys/founding.unaudited";
 /// The text of that file if the stream lacks only the admin token that has followed a lost one.
 const ONLY_ADMIN: &str = "only-admin";
-/// Exists from the removal of the bootstrap files until the first admin token is replaced.
-const UNREPLACED_TOKEN: &str = "keys/first-token.unreplaced";
 
 /// A complete cluster folder.
 pub struct ClusterFolder {
@@ -88,9 +87,9 @@ struct AdminSettings {
 }
 
 impl ClusterFolder {
-    /// Writes the cluster that a description file describes. See [`Self::write`]. Also names the nodes
-    /// and blob stores that the folder had, and that the description lacks.
-    pub fn init(dir: &Path, description_file: &Path) -> Result<(Self, Vec<String>)> {
+    /// Writes the cluster that a description file describes, and labels its new blob stores. If the folder
+    /// holds a trunk already, the trunk and its keys are kept. Also gives notes for the operator.
+    pub async fn init(dir: &Path, description_file: &Path) -> Result<(Self, Vec<String>)> {
         // A change that is under way may be about to rewrite the description.
         let _lock = dir.is_dir().then(|| FolderLock::acquire(dir)).transpose()?;
         let mut description = ClusterDescription::read(description_file)?;
@@ -106,8 +105,13 @@ impl ClusterFolder {
         cluster.make_paths_relative(local::is_local(&cluster), &aliases);
         cluster.check_signing_key()?;
         cluster.check_keeps_replicas()?;
-        let dropped = cluster.dropped_parts();
-        Ok((Self::write(dir, cluster.description)?, dropped))
+        let describe =
+            |part| format!("The cluster no longer has {part}, which the description lacks.");
+        let mut notes = Vec::from_iter(cluster.dropped_parts().into_iter().map(describe));
+        cluster.found_trunk_if_absent().await?;
+        cluster.check_writable()?;
+        notes.extend(cluster.label_new_partner().await?);
+        Ok((Self::write(dir, cluster.description)?, notes))
     }
 
     fn in_folder(dir: &Path, description: ClusterDescription) -> Result<Self> {
@@ -169,28 +173,23 @@ impl ClusterFolder {
         Ok(Some(cluster))
     }
 
-    /// Creates a new trunk in `dir`. If the folder holds a trunk already, the trunk and its keys
-    /// are kept, and only the node folders are rewritten.
-    pub fn write(dir: &Path, description: ClusterDescription) -> Result<ClusterFolder> {
+    /// Writes the node folders of the trunk whose key is in `dir`.
+    pub(crate) fn write(dir: &Path, description: ClusterDescription) -> Result<ClusterFolder> {
         let mut cluster = Self::in_folder(dir, description)?;
         cluster.check_writable()?;
-        // A description without keys is not a cluster yet: an operator may keep the file here.
         let new_keys_mark = cluster.dir.join(NEW_KEYS_MARK);
         let is_complete = cluster.dir.join(DESCRIPTION).exists() && cluster.dir.join(KEYS).exists();
-        if !is_complete && !cluster.dir.join(KEYS).join(SIGNING_KEY).try_exists()? {
-            replace_file(&new_keys_mark, "")?;
-        }
         let is_new = new_keys_mark.try_exists()?;
         if is_new {
             cluster.description.search_nodes.get_or_insert_default();
         }
         let restored = RestoredHistory::in_folder(&cluster.dir);
-        restored.check_store(&cluster.dir, &cluster.description.store)?;
+        cluster.check_restored_store()?;
         ensure!(
             is_new || is_complete || !restored.history().exists(),
             "{dir:?} holds the keys of an earlier cluster; restore into a new folder"
         );
-        let mut keys = ClusterKeys::open(&cluster.dir.join(KEYS), is_new, cluster.description.tls)?;
+        let mut keys = ClusterKeys::open(&cluster.dir.join(KEYS), cluster.description.tls)?;
         keys.renew_if_given_up()?;
         nodes::write_all(&cluster, &keys)?;
         if is_new {
@@ -223,6 +222,10 @@ impl ClusterFolder {
         Ok(cluster)
     }
 
+    fn check_restored_store(&self) -> Result<()> {
+        RestoredHistory::in_folder(&self.dir).check_store(&self.dir, &self.description.store)
+    }
+
     /// Keeps the other settings that an operator has added to the file.
     fn write_settings(&self, settings: AdminSettings) -> Result<()> {
         let present = fs::read_to_string(self.settings_file()).unwrap_or_default();
@@ -234,10 +237,7 @@ impl ClusterFolder {
     /// Adds search nodes, and leaves the other nodes' configuration as it is. Needs the folder's lock.
     pub(crate) fn add_search_nodes(&mut self, added: Vec<SearchNodeDescription>) -> Result<()> {
         self.description.search_nodes.get_or_insert_default().extend(added);
-        nodes::write_search(
-            self,
-            &ClusterKeys::open(&self.dir.join(KEYS), false, self.description.tls)?,
-        )?;
+        nodes::write_search(self, &ClusterKeys::open(&self.dir.join(KEYS), self.description.tls)?)?;
         replace_file(&self.dir.join(DESCRIPTION), toml::to_string(&self.description)?)
     }
 
@@ -257,15 +257,11 @@ impl ClusterFolder {
     }
 
     fn keys(&self) -> Result<ClusterKeys> {
-        ClusterKeys::open(&self.dir.join(KEYS), false, false)
+        ClusterKeys::open(&self.dir.join(KEYS), false)
     }
 
     /// Takes note that a quorum of `trunk` has answered. If `dir` is that trunk's cluster folder, it
-    /// loses its bootstrap files. They could otherwise start a second history, which would know of
-    /// no revocation and would accept the tokens that `init` wrote.
-    ///
-    /// A copy of the folder may still have those files. So the admin token from `init`, which is good
-    /// in every deployment, is replaced with one that only this cluster accepts.
+    /// loses its bootstrap files, and the audit stream gets the tokens that the folder has signed.
     pub async fn note_running(dir: &Path, trunk: TrunkId) -> Result<()> {
         if !dir.join(KEYS).join(SIGNING_KEY).exists() {
             return Ok(());
@@ -273,16 +269,8 @@ impl ClusterFolder {
         let Some(cluster) = Self::open(dir)? else { return Ok(()) };
         cluster.audit_founding_tokens(false).await.ok();
         cluster.audit_added_nodes().await;
-        let mark = dir.join(UNREPLACED_TOKEN);
-        let is_first_call = cluster.nodes().iter().any(has_bootstrap_file);
-        if (is_first_call || mark.exists()) && cluster.keys()?.trunk() == trunk {
-            replace_file(&mark, "")?;
+        if cluster.nodes().iter().any(has_bootstrap_file) && cluster.keys()?.trunk() == trunk {
             remove_bootstrap_files(&cluster)?;
-            // After a failure, the operator may have replaced the token by hand.
-            if is_first_call || cluster.is_founding_token(&cluster.admin_token()?)? {
-                cluster.replace_first_admin_token().await?;
-            }
-            ignore_not_found(fs::remove_file(mark))?;
         }
         Ok(())
     }
@@ -290,27 +278,6 @@ impl ClusterFolder {
     fn is_founding_token(&self, token: &str) -> Result<bool> {
         Ok(claimed_caller(token.trim())?.serial
             == claimed_caller(&self.keys()?.web_token())?.serial)
-    }
-
-    async fn replace_first_admin_token(&self) -> Result<()> {
-        let (first, client) =
-            (self.admin_token()?, self.client()?.with_deadline(TOKEN_CHECK_TIMEOUT));
-        if fs::read_to_string(self.dir.join(UNAUDITED_FOUNDING)).is_ok_and(|it| it != ONLY_ADMIN) {
-            replace_file(&self.dir.join(UNAUDITED_FOUNDING), &first)?;
-        }
-        let grant =
-            Grant { name: "admin".into(), role: Role::Admin, paths: Vec::new(), acts_for: None };
-        let request = AdminRequest::CreateToken {
-            grant,
-            lifetime_s: FIRST_TOKENS_LIFETIME_S,
-            retry_id: Some(trunkline_protocol::new_retry_id()),
-        };
-        let AdminReply::Token(bound) = client.admin(request).await? else {
-            bail!("the cluster answered with no token")
-        };
-        // An operator may have added other settings to the file.
-        let settings = fs::read_to_string(self.settings_file())?;
-        replace_file(&self.settings_file(), settings.replace(&first, &bound))
     }
 
     /// The keys or a node's folder that an earlier cluster has left in `dir`, if there are any.

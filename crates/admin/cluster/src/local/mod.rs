@@ -32,7 +32,7 @@ const MANIFEST: &str = "cluster.json";
 
 /// Opens the cluster in `dir`, or creates one with this layout. A port that is taken or a layout
 /// that differs from the existing cluster's changes nothing.
-pub fn open_or_create(
+pub async fn open_or_create(
     dir: &Path,
     layout: &LocalLayout,
 ) -> Result<(ClusterFolder, FolderLock), ClusterError> {
@@ -49,6 +49,7 @@ pub fn open_or_create(
     }
     let planned = ClusterFolder { description: description?, dir: dir.canonicalize()? };
     planned.check_keeps_replicas()?;
+    planned.found_trunk_if_absent().await?;
     Ok((ClusterFolder::write(dir, planned.description)?.run_in_place()?, lock))
 }
 

@@ -49,9 +49,8 @@ pub(super) async fn note_running(context: &Context, client: &Client, dir: Option
     let Some(dir) = dir.or_else(|| context.settings().ok()?.config_dir.as_deref()) else { return };
     if let Err(error) = ClusterFolder::note_running(dir, client.trunk()).await {
         context.ui.note(format!(
-            "Warning: cannot retire the first admin token and the files `node.bootstrap` in {} \
-             ({error:#}). Delete any such file, because it can start a second cluster that knows of no \
-             revocation. Put a token from `token create` into `client.toml`.",
+            "Warning: cannot delete the files `node.bootstrap` in {} ({error:#}). Delete them, because \
+             the cluster has started.",
             dir.display()
         ));
     }

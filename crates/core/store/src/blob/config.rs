@@ -75,6 +75,20 @@ pub(super) struct Backend {
     pub(super) plain_put_bytes_max: usize,
 }
 
+impl Backend {
+    pub(super) fn behind(endpoints: Vec<Arc<dyn ObjectStore>>) -> Self {
+        let concurrency = S3Config::default_requests_max();
+        Backend {
+            endpoints,
+            bucket_clients: Vec::new(),
+            reads_max: concurrency,
+            writes_max: concurrency,
+            folder: None,
+            plain_put_bytes_max: usize::MAX,
+        }
+    }
+}
+
 impl Config {
     /// A hash of where the store is. Keys and limits do not change it.
     pub(super) fn location(&self) -> u64 {
@@ -96,7 +110,7 @@ impl Config {
 
     pub(super) fn connect(
         &self,
-        open_folder: fn(&Path) -> io::Result<Folder>,
+        open_folder: impl Fn(&Path) -> io::Result<Folder>,
     ) -> Result<Backend, Error> {
         match self {
             Config::Folder(path) => open_folder(path).and_then(folder_backend).map_err(|cause| {
@@ -128,7 +142,7 @@ impl Config {
 fn folder_backend(folder: Folder) -> io::Result<Backend> {
     let mut endpoints = Vec::<Arc<dyn ObjectStore>>::new();
     // A node does without the general client, which would make the folder again if it has just gone.
-    if !folder.mark.is_required() {
+    if !folder.is_guarded() {
         let prefix =
             object_store::path::Path::from_absolute_path(&folder.path).map_err(io::Error::other)?;
         endpoints.push(Arc::new(PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix)));

@@ -7,17 +7,14 @@ use std::time::Duration;
 use std::{fs, io};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use trunkline_model::{ContentId, Object, ObjectId, Tombstone, Tombstones, TrunkId, codec};
+use trunkline_model::{ContentId, Object, ObjectId, Tombstone, Tombstones, codec};
 
 use super::folder::{THREADS, delete_file, if_present, temporary_folder};
 use super::single::SingleStore;
-use super::{Area, BlobStore, Error, hidden_copies, revocations, staging};
+use super::{Area, BlobStore, Error, hidden_copies, staging};
 
 /// How the name of a tombstone's copy begins. The content's id follows.
 const TOMBSTONE_PREFIX: &str = "purged-";
-/// The empty value `erased/TRUNK/N` marks that this store has deleted the objects of the trunk's first
-/// N tombstones. It must never be copied to another store.
-const ERASED: &str = "erased";
 
 const DELETES_AT_ONCE: usize = 16;
 
@@ -44,7 +41,7 @@ impl BlobStore {
     }
 
     /// Reads the tombstones among these names that `known` lacks.
-    pub(super) async fn read_tombstones(
+    pub(crate) async fn read_tombstones(
         &self,
         folder: &str,
         names: &[String],
@@ -82,31 +79,8 @@ impl BlobStore {
         Ok(())
     }
 
-    async fn copied_contents(&self, folder: &str) -> Result<BTreeSet<ContentId>, Error> {
+    pub(crate) async fn copied_contents(&self, folder: &str) -> Result<BTreeSet<ContentId>, Error> {
         Ok(self.list_named(folder).await?.iter().filter_map(|name| named_content(name)).collect())
-    }
-
-    /// Whether a store that answers lacks a trunk's tombstone for one of these contents.
-    pub async fn lacks_tombstone(&self, trunk: TrunkId, contents: &BTreeSet<ContentId>) -> bool {
-        let lacks = |store: BlobStore| async move {
-            let copied = store.copied_contents(&revocations::folder_of(trunk)).await;
-            copied.is_ok_and(|copied| !copied.is_superset(contents))
-        };
-        let answers = futures::future::join_all(self.each().into_iter().map(lacks));
-        !contents.is_empty() && answers.await.contains(&true)
-    }
-
-    /// Whether a store that answers has no mark that a trunk's first `count` tombstones were carried out.
-    pub async fn lacks_erasure(&self, trunk: TrunkId, count: u64) -> bool {
-        let lacks = |store: BlobStore| async move {
-            store.erased_count(trunk).await.is_ok_and(|erased| erased < count)
-        };
-        futures::future::join_all(self.each().into_iter().map(lacks)).await.contains(&true)
-    }
-
-    async fn erased_count(&self, trunk: TrunkId) -> Result<u64, Error> {
-        let names = self.list_named(&format!("{ERASED}/{trunk}")).await?;
-        Ok(names.iter().filter_map(|name| name.parse().ok()).max().unwrap_or(0))
     }
 
     /// Deletes the purged objects from every area of a store that no trunk uses, such as a backup.
@@ -114,10 +88,7 @@ impl BlobStore {
     /// A put that was given up earlier may still arrive, so call this again later.
     pub async fn delete_purged(&self, tombstones: &Tombstones) -> Result<(), Error> {
         self.learn(tombstones);
-        for member in self.members.iter() {
-            member.store.delete_purged_by_all(&[tombstones]).await?;
-        }
-        Ok(())
+        self.delete_purged_by_all(&[tombstones]).await
     }
 
     /// The part of [`Self::delete_purged`] whose success no read can check: unfinished uploads and old versions.
@@ -131,35 +102,12 @@ impl BlobStore {
         Ok(())
     }
 
-    /// Copies a trunk's tombstones to its store, and deletes their objects. It succeeds only if each store does.
-    ///
-    /// An object is deleted only if every trunk with a claim on the store has purged it. The result names
-    /// the trunks for which a content has stayed.
-    pub(super) async fn erase_for(
-        &self,
-        trunk: TrunkId,
-        tombstones: &Tombstones,
-    ) -> Result<Vec<TrunkId>, Error> {
-        let erase_one = |store: BlobStore| async move {
-            // A new trunk claims the store and then reads the tombstones, so one of us sees the other.
-            store.put_tombstones(&revocations::folder_of(trunk), tombstones).await?;
-            let mut others = store.claim(trunk).await?;
-            let all = Vec::from_iter([tombstones].into_iter().chain(others.values()));
-            store.members[0].store.delete_purged_by_all(&all).await?;
-            others.retain(|_, purged| {
-                tombstones
-                    .iter()
-                    .any(|it| tombstones.covers(it.content) && !purged.covers(it.purged_content()))
-            });
-            // The tombstones precede the deletions, so only this mark shows other replicas that those are done.
-            let count = tombstones.len() as u64;
-            if others.is_empty() && store.erased_count(trunk).await? < count {
-                store.put_named(&format!("{ERASED}/{trunk}/{count}"), Default::default()).await?;
-            }
-            Ok(Vec::from_iter(others.into_keys()))
-        };
-        let outcomes = futures::future::join_all(self.each().into_iter().map(erase_one)).await;
-        Ok(outcomes.into_iter().collect::<Result<Vec<_>, Error>>()?.concat())
+    /// Deletes from each store the objects that all of these sets have purged.
+    pub(crate) async fn delete_purged_by_all(&self, sets: &[&Tombstones]) -> Result<(), Error> {
+        for member in self.members.iter() {
+            member.store.delete_purged_by_all(sets).await?;
+        }
+        Ok(())
     }
 }
 

@@ -9,6 +9,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -21,8 +22,8 @@ use rustix::fs::{Advice, fadvise};
 use trunkline_durable::sync;
 
 use super::endpoints::TIMEOUT;
+use super::guard::Guard;
 use super::lane::Lane;
-use super::mark::Mark;
 use super::{Area, Error, failure, staging};
 
 /// Each thread writes one batch at a time. An fsync of the Raft log may wait behind all those
@@ -36,7 +37,7 @@ pub(super) const READ_THREADS: usize = 32;
 const NODE_READ_SILENCE_MAX: Duration = Duration::from_secs(3);
 
 /// The subfolder in which files are written before they get their names.
-pub(super) const TEMPORARY: &str = "drafts";
+const TEMPORARY: &str = "drafts";
 
 /// A key, and the bytes to store under it.
 type NewFile = (String, Bytes);
@@ -45,13 +46,13 @@ type NewFile = (String, Bytes);
 pub(super) struct Visit<'a> {
     /// A path to the folder.
     pub(super) path: &'a Path,
-    pub(super) mark: &'a Mark,
+    guard: Option<&'a dyn Guard>,
     advance: &'a dyn Fn(),
 }
 
 impl Visit<'_> {
-    pub(super) fn check_mark(&self) -> io::Result<()> {
-        self.mark.check(self.path)
+    pub(super) fn check_guard(&self) -> io::Result<()> {
+        self.guard.map_or(Ok(()), |guard| guard.check_folder(self.path))
     }
 
     /// Starts the call's time limit again.
@@ -64,13 +65,13 @@ impl Visit<'_> {
 pub(super) struct Folder {
     pub(super) path: PathBuf,
     canonical_path: Arc<OnceLock<PathBuf>>,
-    pub(super) mark: Arc<Mark>,
+    guard: Option<Arc<dyn Guard>>,
     pub(super) reads: Lane,
     writes: Lane,
     /// Named values and listings must not queue behind a backlog of objects.
     named: Lane,
     /// A check must not queue behind other calls, or a busy folder would look silent.
-    pub(super) checks: Lane,
+    checks: Lane,
     /// Whether the last write has found every subfolder that it needed.
     has_subfolders: AtomicBool,
     /// The week whose staging folder was most recently made durable.
@@ -88,21 +89,25 @@ impl Folder {
         (0..THREADS).for_each(|number| _ = fs::create_dir_all(temporary_folder(path, number)));
         let path = path.canonicalize()?;
         path.ancestors().take(2).try_for_each(sync)?;
-        Ok(Folder::new(path, Mark::default()))
+        Ok(Folder::new(path, None))
     }
 
-    /// Opens a trunk's folder, which is used only while it has its mark. Without the mark, this
-    /// creates nothing.
-    pub(super) fn open_marked(path: &Path) -> io::Result<Self> {
-        Ok(Folder::new(std::path::absolute(path)?, Mark::of_node()))
+    /// Opens a folder that is used only while it passes the guard. Until then, this creates nothing.
+    pub(super) fn open_guarded(path: &Path, guard: Arc<dyn Guard>) -> io::Result<Self> {
+        Ok(Folder::new(std::path::absolute(path)?, Some(guard)))
     }
 
-    fn new(path: PathBuf, mark: Mark) -> Self {
-        let read_silence_max = if mark.is_required() { NODE_READ_SILENCE_MAX } else { TIMEOUT };
+    /// Whether this is a node's folder, which may be a volume that comes and goes.
+    pub(super) fn is_guarded(&self) -> bool {
+        self.guard.is_some()
+    }
+
+    fn new(path: PathBuf, guard: Option<Arc<dyn Guard>>) -> Self {
+        let read_silence_max = if guard.is_some() { NODE_READ_SILENCE_MAX } else { TIMEOUT };
         Folder {
             path,
             canonical_path: Arc::default(),
-            mark: Arc::new(mark),
+            guard,
             reads: Lane::new(READ_THREADS, read_silence_max),
             writes: Lane::new(THREADS, TIMEOUT),
             named: Lane::new(2 * THREADS, TIMEOUT),
@@ -112,39 +117,28 @@ impl Folder {
         }
     }
 
-    /// Runs `work` on the blob store's folder, even if an older copy has been mounted over it.
+    /// Runs `work` on whatever the path leads to. Every call to the file system goes through here.
     pub(super) async fn visit<T: Send + 'static>(
         &self,
         lane: &Lane,
         work: impl FnOnce(&Visit) -> io::Result<T> + Send + 'static,
     ) -> Result<T, Error> {
-        let on_the_store = |visit: &Visit| match visit.mark.volume.covered_folder() {
-            Some((_open, path)) => work(&Visit { path: &path, ..*visit }),
-            None => work(visit),
-        };
-        self.visit_path(lane, on_the_store).await
-    }
-
-    /// Runs `work` on whatever the path leads to. Every call to the file system goes through here.
-    pub(super) async fn visit_path<T: Send + 'static>(
-        &self,
-        lane: &Lane,
-        work: impl FnOnce(&Visit) -> io::Result<T> + Send + 'static,
-    ) -> Result<T, Error> {
         let (given, canonical) = (self.path.clone(), self.canonical_path.clone());
-        let mark = self.mark.clone();
+        let guard = self.guard.clone();
         let outcome = lane.run(move |advance| {
             let path = match canonical.get() {
                 Some(path) => path,
                 None => {
                     let path = resolve(&given)?;
-                    if path.join(super::FOUNDERS).is_dir() {
+                    if path.is_dir()
+                        && guard.as_ref().is_none_or(|it| it.check_folder(&path).is_ok())
+                    {
                         trunkline_auth::make_private_folder(&path)?;
                     }
                     canonical.get_or_init(|| path)
                 }
             };
-            work(&Visit { path, mark: &mark, advance })
+            work(&Visit { path, guard: guard.as_deref(), advance })
         });
         outcome.await.map_err(|cause| {
             let path = self.canonical_path.get().unwrap_or(&self.path);
@@ -153,28 +147,28 @@ impl Folder {
     }
 
     /// Like [`Self::visit`], for work that must not take whatever lies beneath a mount point for the store.
-    async fn visit_marked<T: Send + 'static>(
+    async fn visit_guarded<T: Send + 'static>(
         &self,
         lane: &Lane,
         work: impl FnOnce(&Visit) -> io::Result<T> + Send + 'static,
     ) -> Result<T, Error> {
-        let while_marked = |visit: &Visit| {
-            visit.check_mark()?;
+        let while_guarded = |visit: &Visit| {
+            visit.check_guard()?;
             let outcome = work(visit)?;
-            visit.check_mark().map(|()| outcome)
+            visit.check_guard().map(|()| outcome)
         };
-        self.visit(lane, while_marked).await.inspect_err(failure::report)
+        self.visit(lane, while_guarded).await.inspect_err(failure::report)
     }
 
-    pub(super) async fn check_mark(&self) -> Result<(), Error> {
-        self.visit(&self.checks, |visit| visit.check_mark()).await
+    pub(super) async fn check_guard(&self) -> Result<(), Error> {
+        self.visit(&self.checks, |visit| visit.check_guard()).await
     }
 
     pub(super) async fn put_all(&self, area: Area, files: Vec<NewFile>) -> Result<(), Error> {
         if let Area::Staging(week) = area
             && *self.prepared_week.lock() != Some(week)
         {
-            self.visit_marked(&self.writes, move |visit| make_week_folder(visit.path, week))
+            self.visit_guarded(&self.writes, move |visit| make_week_folder(visit.path, week))
                 .await?;
             *self.prepared_week.lock() = Some(week);
         }
@@ -196,24 +190,49 @@ impl Folder {
             Err(cause) if cause.kind() == io::ErrorKind::IsADirectory => Ok(None),
             found => if_present(found.map(Bytes::from)),
         };
-        self.visit_marked(&self.named, read).await
+        self.visit_guarded(&self.named, read).await
     }
 
     pub(super) async fn put_named(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
         let name = PathBuf::from(name);
-        self.visit_marked(&self.named, move |visit| write_named(visit.path, &name, &bytes)).await
+        self.visit_guarded(&self.named, move |visit| write_named(visit.path, &name, &bytes)).await
+    }
+
+    /// Creates an empty file, and the folders above it, each with the owner of its parent.
+    pub(super) async fn create_for_owner(&self, name: &str) -> Result<(), Error> {
+        let name = PathBuf::from(name);
+        let create = move |visit: &Visit| {
+            let file = visit.path.join(name);
+            let missing = Vec::from_iter(file.ancestors().take_while(|path| !path.exists()));
+            for path in missing.into_iter().rev() {
+                let parent = path.parent().expect("the root exists");
+                if path == file {
+                    File::create_new(path)?.sync_all()?;
+                } else if path == visit.path {
+                    trunkline_auth::make_private_folder(path)?;
+                } else {
+                    make_folder(path)?;
+                }
+                // Only root may give a file away. Any other user who can write here is the nodes' own.
+                let owner = parent.metadata()?;
+                lchown(path, Some(owner.uid()), Some(owner.gid())).ok();
+                sync(parent)?;
+            }
+            Ok(())
+        };
+        self.visit_guarded(&self.named, create).await
     }
 
     pub(super) async fn delete_named(&self, name: &str) -> Result<(), Error> {
         let name = name.to_owned();
-        self.visit_marked(&self.named, move |visit| delete_file(visit.path, &name)).await
+        self.visit_guarded(&self.named, move |visit| delete_file(visit.path, &name)).await
     }
 
     /// The names in a subfolder, without the general client's temporary files.
     pub(super) async fn list(&self, subfolder: &str) -> Result<Vec<String>, Error> {
         let subfolder = subfolder.to_owned();
         let list = move |visit: &Visit| names_in(visit, &visit.path.join(subfolder));
-        let mut names = self.visit_marked(&self.named, list).await?;
+        let mut names = self.visit_guarded(&self.named, list).await?;
         names.retain(|name| !name.contains('#'));
         Ok(names)
     }
@@ -229,7 +248,7 @@ impl Folder {
             fs::remove_dir(folder).ok();
             Ok(())
         };
-        self.visit_marked(&self.named, delete).await
+        self.visit_guarded(&self.named, delete).await
     }
 
     /// Runs `work` on each batch. It never retries, because a second fsync can succeed although the
@@ -239,13 +258,14 @@ impl Folder {
         batches: Vec<Vec<T>>,
         work: impl Fn(&Path, &[T]) -> io::Result<()> + Copy + Send + 'static,
     ) -> Result<(), Error> {
-        if self.mark.is_required() && !batches.is_empty() {
+        if self.is_guarded() && !batches.is_empty() {
             let was_whole = self.has_subfolders.load(Ordering::Relaxed);
-            self.visit_marked(&self.writes, move |visit| make_subfolders(visit, was_whole)).await?;
+            self.visit_guarded(&self.writes, move |visit| make_subfolders(visit, was_whole))
+                .await?;
             self.has_subfolders.store(true, Ordering::Relaxed);
         }
         let one =
-            |batch: Vec<T>| self.visit_marked(&self.writes, move |visit| work(visit.path, &batch));
+            |batch: Vec<T>| self.visit_guarded(&self.writes, move |visit| work(visit.path, &batch));
         let written = stream::iter(batches).map(one).buffer_unordered(THREADS).try_collect().await;
         Result::inspect_err(written, |_| self.has_subfolders.store(false, Ordering::Relaxed))
     }
@@ -260,7 +280,7 @@ pub(super) fn if_present<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
 }
 
 /// The names in a folder. One that does not exist has none.
-pub(super) fn names_in(visit: &Visit, folder: &Path) -> io::Result<Vec<String>> {
+fn names_in(visit: &Visit, folder: &Path) -> io::Result<Vec<String>> {
     let entries = match fs::read_dir(folder) {
         Err(cause) if cause.kind() == io::ErrorKind::NotADirectory => None,
         entries => if_present(entries)?,
@@ -305,7 +325,7 @@ fn week_folder(path: &Path, week: u64) -> PathBuf {
     path.join(staging::PREFIX).join(week.to_string())
 }
 
-/// An operator may replace a lost store under a running node with a folder that has only its mark.
+/// An operator may replace a lost store under a running node with a folder that has only its label.
 fn make_subfolders(visit: &Visit, was_whole: bool) -> io::Result<()> {
     let path = visit.path;
     // The temporary folders come last, so the others are durable before any thread uses them.
@@ -342,7 +362,7 @@ fn make_inside(path: &Path, subfolders: &Path) -> io::Result<()> {
     Ok(())
 }
 
-pub(super) fn write_named(path: &Path, name: &Path, bytes: &[u8]) -> io::Result<()> {
+fn write_named(path: &Path, name: &Path, bytes: &[u8]) -> io::Result<()> {
     let subfolders = name.parent().expect("a name is not empty");
     make_inside(path, subfolders)?;
     let temporary = temporary_folder(path, 0);

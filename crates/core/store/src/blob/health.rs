@@ -2,7 +2,6 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use metrics::gauge;
@@ -10,7 +9,6 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::single::SingleStore;
-use super::{BlobStore, Error};
 
 const NAMES: [&str; 2] = ["first", "second"];
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
@@ -52,23 +50,6 @@ pub(super) struct Health {
     standings: watch::Receiver<[Standing; 2]>,
     index: usize,
     write_doubts: Arc<[Notify; 2]>,
-    pub(super) backup_check: BackupCheck,
-}
-
-/// Keeps writes out of a store until it has shown once that it holds no backup.
-#[derive(Clone)]
-pub(super) struct BackupCheck {
-    has_passed: Arc<AtomicBool>,
-}
-
-impl BackupCheck {
-    pub(super) async fn pass(&self, store: &SingleStore) -> Result<(), Error> {
-        if !self.has_passed.load(Ordering::Relaxed) {
-            Box::pin(BlobStore::alone(store.clone()).check_is_no_backup()).await?;
-            self.has_passed.store(true, Ordering::Relaxed);
-        }
-        Ok(())
-    }
 }
 
 impl Health {
@@ -118,24 +99,21 @@ impl Health {
 pub(super) fn start_probing(stores: [SingleStore; 2]) -> [Health; 2] {
     let (sender, standings) = watch::channel(<[Standing; 2]>::default());
     let write_doubts = Arc::<[Notify; 2]>::default();
-    // Either store may have been added or replaced since the bootstrap.
-    let backup_checks = [(); 2].map(|()| BackupCheck { has_passed: Arc::default() });
-    let (doubts, checks) = (write_doubts.clone(), backup_checks.clone());
+    let doubts = write_doubts.clone();
     tokio::spawn(async move {
         tokio::select! {
             biased;
             () = sender.closed() => {}
             () = keep_probing(&stores[0], 0, &sender) => {}
             () = keep_probing(&stores[1], 1, &sender) => {}
-            () = keep_probing_writes(&stores[0], 0, &sender, &doubts[0], &checks[0]) => {}
-            () = keep_probing_writes(&stores[1], 1, &sender, &doubts[1], &checks[1]) => {}
+            () = keep_probing_writes(&stores[0], 0, &sender, &doubts[0]) => {}
+            () = keep_probing_writes(&stores[1], 1, &sender, &doubts[1]) => {}
         }
     });
     [0, 1].map(|index| Health {
         standings: standings.clone(),
         index,
         write_doubts: write_doubts.clone(),
-        backup_check: backup_checks[index].clone(),
     })
 }
 
@@ -155,13 +133,12 @@ async fn keep_probing_writes(
     index: usize,
     standings: &watch::Sender<[Standing; 2]>,
     doubt: &Notify,
-    backup_check: &BackupCheck,
 ) {
     let report = |is_bad| update(standings, index, |standing| standing.takes_no_writes = is_bad);
     loop {
         doubt.notified().await;
         let mut probe = pin!(async {
-            backup_check.pass(store).await.inspect_err(super::failure::report)?;
+            store.admit_write().await?;
             store.put_named("write-probe", Default::default()).await
         });
         let answer = match timeout(DOWN_AFTER, &mut probe).await {
@@ -198,23 +175,5 @@ async fn keep_probing(store: &SingleStore, index: usize, standings: &watch::Send
         standings.send_modify(|both| both[index].latency = latency);
         report(if answer.is_ok() { Condition::Good } else { Condition::Failed });
         sleep(PROBE_INTERVAL).await;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use crate::{BlobStore, Config, FOUNDERS};
-
-    #[tokio::test]
-    async fn a_backup_takes_no_write_as_the_first_of_two_stores() {
-        let root = tempfile::tempdir().unwrap();
-        let [backup, other] = ["backup", "other"].map(|name| {
-            std::fs::create_dir_all(root.path().join(name).join(FOUNDERS)).unwrap();
-            Config::Folder(root.path().join(name))
-        });
-        std::fs::write(root.path().join("backup/backup.json"), "{}").unwrap();
-        let stores = BlobStore::open_for_node(&backup, Some(&other)).unwrap().each();
-        assert!(stores[0].put_named("note", Default::default()).await.is_err());
-        stores[1].put_named("note", Default::default()).await.unwrap();
     }
 }

@@ -15,26 +15,20 @@ mod endpoints;
 mod erase;
 mod failure;
 mod folder;
+mod guard;
 mod health;
 mod hidden_copies;
-mod identity;
 mod keys;
 mod lane;
 mod listing;
-mod mark;
-mod owner;
 mod pair;
-mod partners;
 mod read;
 mod reopened;
 mod repair;
-mod revocations;
 mod single;
-mod staged_list;
 mod staging;
 mod transfer;
 mod upload_budget;
-mod volume;
 mod window;
 
 use std::sync::Arc;
@@ -43,20 +37,20 @@ use bytes::Bytes;
 use object_store::ObjectStore;
 use trunkline_model::{DamagedObject, Object};
 
+use config::Backend;
 pub use config::{Config, S3Config};
 use folder::Folder;
+pub(crate) use guard::Guard;
 pub use listing::Section;
-pub use owner::agreed_tombstones;
 use pair::Member;
 pub use read::ReadResult;
-pub use revocations::StoredRevocations;
 use single::SingleStore;
-pub use staged_list::StagedList;
 
-/// The prefix of the records that bootstrapping a trunk leaves in its blob store.
-pub const FOUNDERS: &str = "founders";
 /// The name of the value that marks a store as a backup.
 pub const BACKUP_INDEX: &str = "backup.json";
+
+/// Clients that all serve the objects of one store.
+pub type Endpoints = Vec<Arc<dyn ObjectStore>>;
 
 /// Why the blob store gave no answer. An object that it lacks is not an error.
 #[derive(Debug, Clone, thiserror::Error)]
@@ -118,29 +112,39 @@ impl BlobStore {
         config.connect(Folder::open).map(SingleStore::new).map(Self::alone)
     }
 
-    /// Like [`Self::open`], for a node of a trunk that has been bootstrapped. A folder without
-    /// [`FOUNDERS`] may be a bare mount point, so it is then unavailable: it takes no object, and it
-    /// reports none as absent. This does not touch a folder, because its file server may hang.
-    pub fn open_for_node(first: &Config, second: Option<&Config>) -> Result<Self, Error> {
-        let open = |config: &Config| {
-            let mut store = SingleStore::new(config.connect(Folder::open_marked)?);
+    /// Like [`Self::open`], for one store or two that may be used only while they pass their guards.
+    /// This does not touch a folder, because its file server may hang.
+    pub(crate) fn open_guarded(stores: &[(&Config, Arc<dyn Guard>)]) -> Result<Self, Error> {
+        let open = |(config, guard): &(&Config, Arc<dyn Guard>)| {
+            let backend = config.connect(|path| Folder::open_guarded(path, guard.clone()))?;
+            let mut store = SingleStore::guarded(backend, guard);
             store.location = config.location();
-            Ok::<_, Error>(store)
+            Ok(store)
         };
-        Ok(match second {
-            Some(second) => Self::pair([open(first)?, open(second)?]),
-            None => Self::alone(open(first)?),
-        })
+        stores.iter().map(open).collect::<Result<_, _>>().map(Self::of)
+    }
+
+    /// Like [`Self::open_guarded`], with each store as for [`Self::behind`].
+    pub(crate) fn guarded_behind(stores: Vec<(Endpoints, Arc<dyn Guard>)>) -> Self {
+        let open = |(endpoints, guard)| SingleStore::guarded(Backend::behind(endpoints), &guard);
+        Self::of(stores.into_iter().map(open).collect())
+    }
+
+    fn of(stores: Vec<SingleStore>) -> Self {
+        match <[_; 2]>::try_from(stores) {
+            Ok(both) => Self::pair(both),
+            Err(only) => Self::alone(only.into_iter().next().expect("there is a store")),
+        }
     }
 
     /// A store made of the given endpoints. All must serve the same objects and put them
     /// atomically.
-    pub fn behind(endpoints: Vec<Arc<dyn ObjectStore>>) -> Self {
+    pub fn behind(endpoints: Endpoints) -> Self {
         Self::alone(SingleStore::behind(endpoints))
     }
 
     /// Two stores, each as for [`Self::behind`].
-    pub fn pair_behind(endpoints: [Vec<Arc<dyn ObjectStore>>; 2]) -> Self {
+    pub fn pair_behind(endpoints: [Endpoints; 2]) -> Self {
         Self::pair(endpoints.map(SingleStore::behind))
     }
 
@@ -194,6 +198,16 @@ impl BlobStore {
     /// value changes may go back to any earlier value.
     pub async fn put_named(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
         self.write(|store| store.put_named(name, bytes.clone())).await
+    }
+
+    /// Stores an empty value for a command that may run as root. In a folder, all that this creates gets
+    /// the owner of the folder above it, so that the nodes can go on there.
+    pub(crate) async fn put_empty_for_nodes(&self, name: &str) -> Result<(), Error> {
+        let put = async |store: &SingleStore| match &store.folder {
+            Some(folder) => folder.create_for_owner(name).await,
+            None => store.put_named(name, Bytes::new()).await,
+        };
+        self.write(put).await
     }
 
     /// Whether the store takes a value of this size now, under a name that nothing else uses.

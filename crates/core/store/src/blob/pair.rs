@@ -19,8 +19,8 @@ type Answer<T> = Result<Option<T>, Error>;
 impl Member {
     /// Like [`Self::unless_down`], but also gives up on a store that only answers reads.
     async fn write<T>(&self, request: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+        let request = self.store.admit_write().and_then(|()| request);
         let Some(health) = &self.health else { return request.await };
-        let request = health.backup_check.pass(&self.store).and_then(|()| request);
         let doubt_if_late = async {
             loop {
                 tokio::time::sleep(health::LATE_AFTER).await;
@@ -172,7 +172,7 @@ mod tests {
     use trunkline_model::{Mode, pack_content};
 
     use super::*;
-    use crate::{BACKUP_INDEX, Section};
+    use crate::Section;
 
     type Backend = Arc<ThrottledStore<InMemory>>;
 
@@ -230,19 +230,6 @@ mod tests {
         sleep(Duration::from_secs(30)).await;
         store.put_named("new", "".into()).await.unwrap();
         assert!(store.each()[1].get_named("new").await.unwrap().is_some());
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn nothing_is_written_into_a_second_store_that_holds_a_backup() {
-        let (store, [_, second]) = pair();
-        let backup = BlobStore::behind(vec![second.clone()]);
-        backup.put_named(BACKUP_INDEX, "{}".into()).await.unwrap();
-        for delay_s in [5, 0] {
-            delay(&second, Duration::from_secs(delay_s));
-            store.put_named("name", "".into()).await.unwrap();
-            sleep(Duration::from_secs(30)).await;
-        }
-        assert_eq!(backup.list_named("").await.unwrap(), [BACKUP_INDEX]);
     }
 
     #[tokio::test]

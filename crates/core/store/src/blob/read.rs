@@ -125,7 +125,7 @@ impl SingleStore {
                     keys.iter().find_map(|key| read_file(&visit.path.join(key)).transpose());
                 let found = match found {
                     Some(found) => found.map(Some),
-                    None => (visit.check_mark().map(|()| None))
+                    None => (visit.check_guard().map(|()| None))
                         .map_err(|cause| Error::Unavailable(cause.to_string())),
                 };
                 (id, verify(id, found))

@@ -14,12 +14,13 @@ use super::circuit_breaker::CircuitBreaker;
 use super::config::Backend;
 use super::endpoints::EndpointPool;
 use super::folder::Folder;
+use super::guard::{BucketGuard, Guard};
 use super::hidden_copies::BucketClient;
 use super::keys::KnownTombstones;
 use super::transfer::{FIRST_WINDOW, SOLE_ENDPOINT_HEDGE_AFTER, Transfer};
 use super::upload_budget::UploadBudget;
 use super::window::Window;
-use super::{Area, Error, S3Config, failure, staging};
+use super::{Area, Error, failure, staging};
 
 /// Clones share the concurrency limits. Requests beyond those
 /// limits wait in order.
@@ -37,6 +38,7 @@ pub(super) struct SingleStore {
     probes: Arc<RequestPool>,
     pub(super) circuit_breaker: Option<Arc<CircuitBreaker>>,
     pub(super) folder: Option<Arc<Folder>>,
+    pub(super) bucket_guard: Option<Arc<BucketGuard>>,
     pub(super) bucket_clients: Arc<[Arc<BucketClient>]>,
     pub(super) known_tombstones: Arc<parking_lot::RwLock<KnownTombstones>>,
     pub(super) reads_older_keys: bool,
@@ -82,15 +84,13 @@ impl SingleStore {
     /// A store made of the given endpoints. All must serve the same objects and put them
     /// atomically.
     pub(super) fn behind(endpoints: Vec<Arc<dyn ObjectStore>>) -> Self {
-        let concurrency = S3Config::default_requests_max();
-        Self::new(Backend {
-            endpoints,
-            bucket_clients: Vec::new(),
-            reads_max: concurrency,
-            writes_max: concurrency,
-            folder: None,
-            plain_put_bytes_max: usize::MAX,
-        })
+        Self::new(Backend::behind(endpoints))
+    }
+
+    /// A folder has got its guard when it was opened.
+    pub(super) fn guarded(backend: Backend, guard: &Arc<dyn Guard>) -> Self {
+        let bucket_guard = backend.folder.is_none().then(|| BucketGuard::new(guard.clone()).into());
+        SingleStore { bucket_guard, ..Self::new(backend) }
     }
 
     pub(super) fn new(backend: Backend) -> Self {
@@ -126,6 +126,7 @@ impl SingleStore {
             probes: pool(1, 1),
             circuit_breaker: (!is_transfer).then(|| Arc::new(CircuitBreaker::new())),
             folder: backend.folder.map(Arc::new),
+            bucket_guard: None,
             bucket_clients: backend.bucket_clients.into(),
             known_tombstones: Arc::default(),
             reads_older_keys: false,
@@ -149,12 +150,13 @@ impl SingleStore {
         Ok(())
     }
 
-    /// Reads a key that does not exist.
+    /// Checks the guard, or else reads a key that does not exist.
     pub(super) async fn probe(&self) -> Result<(), Error> {
-        match &self.folder {
-            Some(folder) => folder.check_mark().await,
-            None => self.get_through(&self.probes, "probe").await.map(drop),
+        if self.folder.is_none() && self.bucket_guard.is_none() {
+            return self.get_through(&self.probes, "probe").await.map(drop);
         }
+        let (reads, urgent_multipart_writes) = (self.probes.clone(), self.probes.clone());
+        SingleStore { reads, urgent_multipart_writes, ..self.clone() }.check_guard().await
     }
 
     pub(super) async fn get_named(&self, name: &str) -> Result<Option<Bytes>, Error> {
@@ -259,7 +261,7 @@ impl SingleStore {
     /// Writes one key. Large values use a multipart upload, because on some stores an interrupted
     /// plain put deletes the existing value.
     async fn write_now(&self, key: &str, bytes: &Bytes, is_urgent: bool) -> Result<(), Error> {
-        if let Some(folder) = self.folder.as_ref().filter(|folder| folder.mark.is_required()) {
+        if let Some(folder) = self.folder.as_ref().filter(|folder| folder.is_guarded()) {
             return folder.put_named(key, bytes.clone()).await;
         }
         let (plain_pool, multipart_pool) = match is_urgent {

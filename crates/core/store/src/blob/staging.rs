@@ -73,13 +73,21 @@ impl BlobStore {
     /// Deletes everything that was staged before the week `first_kept`, and returns the weeks that
     /// still held something. After an error, call it again to delete the rest.
     pub async fn delete_staged_before(&self, first_kept: u64) -> Result<Vec<u64>, Error> {
-        self.write(|store| store.delete_staged_before(first_kept, |_| ready(Ok(())))).await
+        self.delete_staged_if(first_kept, |_| ready(Ok(()))).await
+    }
+
+    /// `confirm` gets the week after each listing of its objects. Only if it succeeds are they deleted.
+    pub(crate) async fn delete_staged_if<F: Future<Output = Result<(), Error>>>(
+        &self,
+        first_kept: u64,
+        confirm: impl Fn(u64) -> F,
+    ) -> Result<Vec<u64>, Error> {
+        self.write(|store| store.delete_staged_before(first_kept, &confirm)).await
     }
 }
 
 impl SingleStore {
-    /// `confirm` gets the week after each listing of its objects. Only if it succeeds are they deleted.
-    pub(super) async fn delete_staged_before<F: Future<Output = Result<(), Error>>>(
+    async fn delete_staged_before<F: Future<Output = Result<(), Error>>>(
         &self,
         first_kept: u64,
         confirm: impl Fn(u64) -> F,

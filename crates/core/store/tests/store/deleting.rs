@@ -10,7 +10,13 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::sleep;
 use trunkline_model::{ContentId, ObjectId, Tombstone, Tombstones, TrunkId};
-use trunkline_store::{BlobStore, Section, StoredRevocations, agreed_tombstones};
+use trunkline_store::ownership::claims::{
+    agreed_tombstones, announce, claim, collect_garbage, withdraw_claim,
+};
+use trunkline_store::ownership::shared_weeks::{
+    put_staged_list, reopen_collected_weeks, secure_staged_list,
+};
+use trunkline_store::{BlobStore, Section, StoredRevocations};
 
 use crate::object;
 
@@ -60,20 +66,20 @@ async fn only_the_trunk_with_the_last_claim_deletes_what_another_may_need() {
     let copies = |trunk| StoredRevocations::new(store.clone(), trunk);
     let staged_count = async || store.list_objects(Section::Staging(1)).await.unwrap().len();
     store.stage_all(1, vec![object(1), object(2)]).await.unwrap();
-    store.claim(old).await.unwrap();
-    assert!(agreed_tombstones(&store.claim(new).await.unwrap()).is_empty());
+    claim(&store, old).await.unwrap();
+    assert!(agreed_tombstones(&claim(&store, new).await.unwrap()).is_empty());
 
     let content = ContentId(object(1).id().0);
     let purged = Tombstones::from_iter([Tombstone { content, ..purge_of(0, Vec::new()) }]);
     assert!(copies(old).erase(&purged).await.is_err());
     for trunk in [old, new] {
-        assert!(store.collect_garbage(trunk, 9).await.is_err());
+        assert!(collect_garbage(&store, trunk, 9).await.is_err());
     }
     copies(new).mark_as_gone(old).await.unwrap();
-    assert!(store.collect_garbage(old, 9).await.is_err());
+    assert!(collect_garbage(&store, old, 9).await.is_err());
     assert_eq!(staged_count().await, 2);
 
-    store.collect_garbage(new, 9).await.unwrap();
+    collect_garbage(&store, new, 9).await.unwrap();
     assert_eq!(staged_count().await, 0);
 }
 
@@ -82,13 +88,13 @@ async fn a_collection_fails_if_one_of_two_stores_has_another_claim() {
     let store = BlobStore::pair_behind([(); 2].map(|()| vec![Arc::new(InMemory::new()) as _]));
     let ([old, new], each) = ([1, 2].map(|byte| TrunkId([byte; 16])), store.each());
     store.stage_all(1, vec![object(1)]).await.unwrap();
-    each[1].claim(old).await.unwrap();
-    let refusal = store.collect_garbage(new, 9).await.unwrap_err();
+    claim(&each[1], old).await.unwrap();
+    let refusal = collect_garbage(&store, new, 9).await.unwrap_err();
     assert!(refusal.to_string().contains(&format!("forget-trunk {old}")));
     assert_eq!(each[0].list_objects(Section::Staging(1)).await.unwrap(), []);
 }
 
-/// Release 0.2.0 knows the waiver, but not the new key.
+/// The chunk was stored before waivers gave it a new key.
 #[tokio::test]
 async fn a_waived_chunk_under_its_first_key_is_found_and_then_survives_a_late_erasure() {
     for is_listed in [false, true] {
@@ -124,7 +130,7 @@ async fn a_trunk_that_claims_during_an_erasure_sees_the_purge_or_keeps_the_conte
         };
         let bucket = Arc::new(ThrottledStore::new(InMemory::new(), config));
         let [first, second] = [(); 2].map(|()| BlobStore::behind(vec![bucket.clone()]));
-        first.claim(old).await.unwrap();
+        claim(&first, old).await.unwrap();
         first.put(&object(1)).await.unwrap();
         let erase = async {
             sleep(Duration::from_millis(200)).await;
@@ -132,7 +138,7 @@ async fn a_trunk_that_claims_during_an_erasure_sees_the_purge_or_keeps_the_conte
         };
         let claim = async {
             sleep(Duration::from_millis(claim_at_ms)).await;
-            agreed_tombstones(&second.claim(new).await.unwrap()).covers(id)
+            agreed_tombstones(&claim(&second, new).await.unwrap()).covers(id)
         };
         let (_, sees_purge) = tokio::join!(erase, claim);
         outcomes.insert((sees_purge, second.get(id).await.unwrap().is_some()));
@@ -156,7 +162,7 @@ async fn no_trunk_collects_garbage_in_a_backup() {
     let store = BlobStore::behind(vec![Arc::new(InMemory::new())]);
     store.put_named("backup.json", "{}".into()).await.unwrap();
     store.stage_all(1, vec![object(1)]).await.unwrap();
-    assert!(store.collect_garbage(TrunkId([1; 16]), 9).await.is_err());
+    assert!(collect_garbage(&store, TrunkId([1; 16]), 9).await.is_err());
     assert_eq!(store.list_objects(Section::Staging(1)).await.unwrap().len(), 1);
 }
 
@@ -183,21 +189,21 @@ async fn a_trunk_that_first_starts_during_a_collection_is_refused_or_keeps_its_d
             let bucket = Arc::new(InMemory::new());
             let (collector, store) =
                 (with_late_deletions(&bucket), BlobStore::behind(vec![bucket]));
-            store.announce(old).await.unwrap();
-            store.claim(old).await.unwrap();
+            announce(&store, old).await.unwrap();
+            claim(&store, old).await.unwrap();
             store.stage_all(1, vec![restored.clone()]).await.unwrap();
             store.stage_all(2, vec![object(3)]).await.unwrap();
             let list = [(1, [restored.id()].into())].into();
-            store.put_staged_list("receipt", week, &list).await.unwrap();
+            put_staged_list(&store, "receipt", week, &list).await.unwrap();
             let start = async {
                 sleep(Duration::from_millis(start_at_ms)).await;
-                store.announce(new).await.unwrap();
-                store.claim(new).await.unwrap();
-                let has_started = store.secure_staged_list("receipt", week).await.unwrap();
+                announce(&store, new).await.unwrap();
+                claim(&store, new).await.unwrap();
+                let has_started = secure_staged_list(&store, "receipt", week).await.unwrap();
                 store.stage_all(week, vec![saved.clone()]).await.unwrap();
                 has_started
             };
-            let (_, has_started) = tokio::join!(collector.collect_garbage(old, 3), start);
+            let (_, has_started) = tokio::join!(collect_garbage(&collector, old, 3), start);
             outcomes.insert(has_started);
             for id in [restored.id(), saved.id()].into_iter().filter(|_| has_started) {
                 let is_staged = !store.find_staged(0..=week, vec![id]).await.unwrap().is_empty();
@@ -217,19 +223,19 @@ async fn a_late_collection_takes_no_content_that_a_new_trunk_has_staged_again_or
     {
         let bucket = Arc::new(InMemory::new());
         let (collector, store) = (with_late_deletions(&bucket), BlobStore::behind(vec![bucket]));
-        store.announce(old).await.unwrap();
-        store.claim(old).await.unwrap();
+        announce(&store, old).await.unwrap();
+        claim(&store, old).await.unwrap();
         collector.stage_all(2, vec![sent.clone(), reused.clone()]).await.unwrap();
         let is_staged = async |id| !store.find_staged(2..=3, vec![id]).await.unwrap().is_empty();
         let start = async {
             sleep(Duration::from_millis(start_at_ms)).await;
-            store.announce(new).await.unwrap();
-            store.claim(new).await.unwrap();
-            store.reopen_collected_weeks(week).await.unwrap();
+            announce(&store, new).await.unwrap();
+            claim(&store, new).await.unwrap();
+            reopen_collected_weeks(&store, week).await.unwrap();
             store.stage_all(week, vec![sent.clone()]).await.unwrap();
             is_staged(reused.id()).await.then_some(reused.id())
         };
-        let (_, found) = tokio::join!(collector.collect_garbage(old, 3), start);
+        let (_, found) = tokio::join!(collect_garbage(&collector, old, 3), start);
         for id in found.into_iter().chain([sent.id()]) {
             let is_permanent = store.get(id).await.unwrap().is_some();
             assert!(is_permanent || is_staged(id).await, "week {week}, at {start_at_ms} ms");
@@ -242,11 +248,11 @@ async fn a_late_collection_takes_no_content_that_a_new_trunk_has_staged_again_or
 async fn an_announced_trunk_keeps_its_claim_when_a_concurrent_one_overwrites_it() {
     let store = BlobStore::behind(vec![Arc::new(InMemory::new())]);
     let [old, new] = [1, 2].map(|byte| TrunkId([byte; 16]));
-    store.announce(new).await.unwrap();
-    store.claim(new).await.unwrap();
+    announce(&store, new).await.unwrap();
+    claim(&store, new).await.unwrap();
     store.put_named("claims", format!("{old}\n").into()).await.unwrap();
-    assert!(store.collect_garbage(old, 9).await.is_err());
+    assert!(collect_garbage(&store, old, 9).await.is_err());
 
-    store.withdraw_claim(new).await.unwrap();
-    store.collect_garbage(old, 9).await.unwrap();
+    withdraw_claim(&store, new).await.unwrap();
+    collect_garbage(&store, old, 9).await.unwrap();
 }

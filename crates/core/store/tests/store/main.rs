@@ -4,6 +4,7 @@ mod blob;
 mod bucket;
 mod deleting;
 mod disk;
+mod ownership;
 mod single_flight;
 
 use trunkline_model::{Mode, Object, pack_content};

@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use trunkline_model::{Mode, ObjectId, Seq, pack_content};
-use trunkline_protocol::{AdminRequest, ErrorCode, ObjectRequester};
+use trunkline_protocol::{AdminReply, AdminRequest, ErrorCode, ObjectRequester};
 use trunkline_store::{BlobStore, Config};
 
-use crate::harness::{Cluster, request, until};
+use crate::harness::{Cluster, TRUNK, give_as_new, give_as_replacement, request, until};
 use crate::two_stores::{land, stage, store_problem, wait_until_dropped};
 
 type Objects = BTreeMap<String, Vec<u8>>;
@@ -34,6 +34,13 @@ impl Bucket {
             }
         });
         Config::S3(config)
+    }
+
+    /// Like [`Self::listen`], and then labels the bucket as `trunkline init` does.
+    async fn join(&self, cluster: &Cluster) -> Config {
+        let config = self.listen(cluster);
+        give_as_new(&config).await;
+        config
     }
 
     fn serve(&self, mut link: BufReader<TcpStream>) -> io::Result<()> {
@@ -122,7 +129,7 @@ fn listing(objects: &Objects, query: &[&str]) -> String {
 
 async fn cluster_on(bucket: &Bucket) -> Cluster {
     let mut cluster = Cluster::create(3, &[]).await;
-    let store = bucket.listen(&cluster);
+    let store = bucket.join(&cluster).await;
     for config in &mut cluster.configs {
         (config.store, config.limits.stored_keep_s) = (store.clone(), 0);
     }
@@ -147,7 +154,7 @@ async fn wait_until_refused(cluster: &Cluster, at: usize) {
 async fn a_replica_that_names_a_retired_bucket_leaves_the_contents_to_another_leader() {
     let [old, new] = [(); 2].map(|()| Bucket::default());
     let mut cluster = cluster_on(&old).await;
-    let (first, second) = (cluster.configs[0].store.clone(), new.listen(&cluster));
+    let (first, second) = (cluster.configs[0].store.clone(), new.join(&cluster).await);
     for at in [1, 2] {
         restart_with(&mut cluster, at, &first, Some(&second)).await;
     }
@@ -157,7 +164,8 @@ async fn a_replica_that_names_a_retired_bucket_leaves_the_contents_to_another_le
         restart_with(&mut cluster, at, &second, None).await;
     }
     new.0.lock().unwrap().retain(|key, _| !key.starts_with("pairs/"));
-    wait_until_refused(&cluster, 0).await;
+    let problem = async || store_problem(&cluster, 0).await;
+    until(async || problem().await.filter(|it| !it.contains("names only one"))).await;
 
     // Replica 0 has a head start in the next election.
     cluster.stop(1).await;
@@ -184,13 +192,14 @@ async fn a_bucket_may_change_its_address_but_an_empty_one_counts_only_after_a_re
         wait_until_refused(&cluster, at).await;
     }
     let id = land(&cluster, "waiting").await;
-    empty.0.lock().unwrap().insert("restored/receipt".into(), Vec::new());
+    assert_eq!(empty.copy(), Objects::new());
+    give_as_replacement(&mistyped).await;
     empty.wait_for_content(id).await;
 }
 
 async fn cluster_on_pair(first: &Bucket, second: &Bucket) -> (Cluster, [Config; 2]) {
     let mut cluster = cluster_on(first).await;
-    let configs = [cluster.configs[0].store.clone(), second.listen(&cluster)];
+    let configs = [cluster.configs[0].store.clone(), second.join(&cluster).await];
     for at in 0..3 {
         restart_with(&mut cluster, at, &configs[0], Some(&configs[1])).await;
     }
@@ -215,7 +224,7 @@ async fn an_emptied_bucket_does_not_pass_for_the_remaining_one_of_a_pair() {
 async fn a_replica_that_names_a_replaced_second_bucket_does_not_bring_it_back() {
     let [kept, old, new] = [(); 3].map(|()| Bucket::default());
     let (mut cluster, [first, _]) = cluster_on_pair(&kept, &old).await;
-    let second = new.listen(&cluster);
+    let second = new.join(&cluster).await;
     for at in [1, 2] {
         restart_with(&mut cluster, at, &first, Some(&second)).await;
     }
@@ -233,22 +242,51 @@ async fn a_bucket_of_a_pair_gets_the_seal_that_it_lacks() {
     let [first, second] = [(); 2].map(|()| Bucket::default());
     let (cluster, _) = cluster_on_pair(&first, &second).await;
     cluster.wait_until_left_to_store(land(&cluster, "after").await).await;
-    second.0.lock().unwrap().retain(|key, _| !key.starts_with("founders/seal-"));
-    second.wait_for(|key, _| key.starts_with("founders/seal-")).await;
+    let older = format!("founders/seal-{TRUNK}-1");
+    {
+        let mut objects = second.0.lock().unwrap();
+        objects.retain(|key, _| !key.starts_with("founders/seal-"));
+        objects.insert(older.clone(), Vec::new());
+    }
+    second.wait_for(|key, _| key.starts_with("founders/seal-") && key != older).await;
 }
 
 #[tokio::test]
-async fn an_operator_adopts_a_new_bucket_in_which_the_leader_has_written_the_record() {
-    let [lost, new] = [(); 2].map(|()| Bucket::default());
-    let mut cluster = cluster_on(&lost).await;
-    let store = new.listen(&cluster);
-    for at in 0..3 {
-        restart_with(&mut cluster, at, &store, None).await;
+async fn a_leader_that_names_a_replaced_and_emptied_bucket_does_not_take_it_back() {
+    let [kept, old, new] = [(); 3].map(|()| Bucket::default());
+    let (mut cluster, [first, _]) = cluster_on_pair(&kept, &old).await;
+    let second = new.join(&cluster).await;
+    for at in [1, 2] {
+        restart_with(&mut cluster, at, &first, Some(&second)).await;
     }
-    let id = land(&cluster, "waiting").await;
-    new.wait_for(|key, _| key.starts_with("positions/")).await;
-    cluster.client.admin(AdminRequest::RewriteRecord).await.unwrap();
+    cluster.restart_leaders_until(|leader| leader != 0).await;
+    new.wait_until_filled().await;
+    cluster.stop(0).await;
+    old.replace_with(Objects::new());
+    cluster.start_all().await;
+
+    cluster.restart_leaders_until(|leader| leader == 0).await;
+    let id = land(&cluster, "under the stale leader").await;
+    cluster.wait_until_left_to_store(id).await;
+    wait_until_refused(&cluster, 0).await;
+    cluster.restart_leaders_until(|leader| leader != 0).await;
     new.wait_for_content(id).await;
+    assert_eq!(store_problem(&cluster, 1).await, None);
+    assert_eq!(old.copy(), Objects::new());
+}
+
+#[tokio::test]
+async fn no_loss_of_data_is_accepted_beside_an_older_copy_of_the_bucket() {
+    let bucket = Bucket::default();
+    let cluster = cluster_on(&bucket).await;
+    let (real, _) = go_back(&cluster, &bucket).await;
+    let problem = async || match cluster.only(0).admin(AdminRequest::DescribeDisk).await {
+        Ok(AdminReply::Disk(disk)) => disk.details.unwrap().store_problem,
+        _ => panic!("the replica has not described its disk"),
+    };
+    assert!(problem().await.is_some_and(|problem| problem.contains("older copy")));
+    bucket.replace_with(real);
+    assert_eq!(problem().await, None);
 }
 
 #[tokio::test]

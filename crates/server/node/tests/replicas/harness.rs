@@ -23,6 +23,7 @@ use trunkline_protocol::{
     PackedObject, Result, Role,
 };
 use trunkline_replica::Limits;
+use trunkline_store::ownership::handover::Candidate;
 use trunkline_store::{BlobStore, S3Config};
 
 const LOGS: &str = "error,trunkline=info";
@@ -38,6 +39,18 @@ pub struct Cluster {
     folder: TempDir,
 }
 
+pub const TRUNK: trunkline_model::TrunkId = trunkline_model::TrunkId([7; 16]);
+
+/// Labels a store as `trunkline init` does.
+pub async fn give_as_new(store: &trunkline_store::Config) {
+    Candidate::for_new_trunk(store).unwrap().give_as_new(TRUNK).await.unwrap();
+}
+
+/// Labels a store as a repair does.
+pub async fn give_as_replacement(store: &trunkline_store::Config) {
+    Candidate::for_new_trunk(store).unwrap().give_as_replacement(TRUNK).await.unwrap();
+}
+
 impl Cluster {
     pub async fn start(replicas: usize) -> Self {
         Cluster::create(replicas, &[]).await.started().await
@@ -47,7 +60,7 @@ impl Cluster {
     pub async fn create(replicas: usize, history: &[(Changeset, Vec<Object>)]) -> Self {
         let _ = tracing_subscriber::fmt().with_env_filter(LOGS).with_test_writer().try_init();
         let folder = TempDir::new().unwrap();
-        let key = SigningKey::generate(trunkline_model::TrunkId([7; 16]));
+        let key = SigningKey::generate(TRUNK);
         let signing_key = folder.path().join("signing.key");
         key.save(&signing_key).unwrap();
         let authority = CertificateAuthority::create(folder.path()).unwrap();
@@ -57,6 +70,7 @@ impl Cluster {
         let members: Vec<_> = (0..replicas).map(member).collect();
 
         let store = trunkline_store::Config::Folder(folder.path().join("blobs"));
+        give_as_new(&store).await;
         for (_, contents) in history {
             BlobStore::open(&store).unwrap().put_all(contents.clone()).await.unwrap();
         }

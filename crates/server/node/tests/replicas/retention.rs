@@ -8,9 +8,10 @@ use trunkline_model::{Mode, ObjectId, Seq, pack_content};
 use trunkline_protocol::ObjectRequester;
 use trunkline_state::RETENTION_FEATURE_LEVEL;
 use trunkline_store::BlobStore;
+use trunkline_store::ownership::labels::Labels;
 
 use crate::contents::{assert_file_reaches_the_store, incompressible, land_large_file};
-use crate::harness::{Cluster, cat, request, settled, until};
+use crate::harness::{Cluster, TRUNK, cat, request, settled, until};
 
 async fn start_retaining(cluster: &mut Cluster) {
     cluster.start_all().await;
@@ -112,8 +113,8 @@ async fn an_old_copy_beneath_the_mount_point_takes_nothing_however_long_the_volu
     let [volume, copy] = ["volume", "copy"].map(|name| folder.with_extension(name));
     assert!(Command::new("cp").arg("-a").args([&folder, &copy]).status().unwrap().success());
     start_retaining(&mut cluster).await;
-    let seals = || fs::read_dir(folder.join("founders")).unwrap().count() - 1;
-    until(async || (seals() > 0).then_some(())).await;
+    let labels = async || Labels::read(&cluster.store()).await.unwrap();
+    until(async || labels().await.newest_seal(TRUNK)).await;
     let first = request("1", 0, &[("a", "first")]);
     cluster.client.land(first).await.unwrap();
     cluster.wait_until_left_to_store(id_of("first")).await;
@@ -143,7 +144,7 @@ async fn a_new_leader_does_not_reuse_a_seal_that_was_written_but_never_recorded(
         let names = fs::read_dir(&founders).unwrap().flatten().map(|entry| entry.file_name());
         names.filter_map(|name| name.to_str()?.strip_prefix(&prefix)?.parse::<u64>().ok()).max()
     };
-    until(async || newest_seal()).await;
+    until(async || newest_seal().filter(|number| *number > 0)).await;
     cluster.stop_all().await;
     let unrecorded = newest_seal().unwrap() + 1;
     fs::write(founders.join(format!("{prefix}{unrecorded}")), "").unwrap();

@@ -9,7 +9,9 @@ use trunkline_protocol::{AdminReply, AdminRequest, ErrorCode, LandRequest, Objec
 use trunkline_store::{BlobStore, Config};
 
 use crate::contents::{incompressible, writer};
-use crate::harness::{Cluster, cat, request, settled, until};
+use crate::harness::{
+    Cluster, TRUNK, cat, give_as_new, give_as_replacement, request, settled, until,
+};
 
 /// Three replicas that drop each content as soon as they may.
 async fn cluster_with_room(backlog_bytes_max: u64) -> Cluster {
@@ -29,7 +31,9 @@ async fn add_second_store(cluster: &mut Cluster) -> PathBuf {
 
 async fn restart_with_second_store(cluster: &mut Cluster) -> PathBuf {
     let second = cluster.store_folder().with_extension("second");
-    fs::create_dir_all(second.join("founders")).unwrap();
+    if !second.exists() {
+        give_as_new(&Config::Folder(second.clone())).await;
+    }
     for at in 0..3 {
         cluster.configs[at].second_store = Some(Config::Folder(second.clone()));
         cluster.stop(at).await;
@@ -39,7 +43,7 @@ async fn restart_with_second_store(cluster: &mut Cluster) -> PathBuf {
 }
 
 fn stamp(store: &Path) -> Option<String> {
-    let file = store.join("mirror").join(trunkline_model::TrunkId([7; 16]).to_string());
+    let file = store.join("mirror").join(TRUNK.to_string());
     fs::read_to_string(file).ok().filter(|stamp| !stamp.is_empty())
 }
 
@@ -84,6 +88,7 @@ async fn a_store_that_is_added_later_gets_everything_and_can_replace_the_first()
     land(&cluster, "old").await;
     writer(&cluster.client, "ada").await;
     let (submit, staged) = stage(&cluster, "draft").await;
+    cluster.client.admin(AdminRequest::RevokeToken { name: "eve".into() }).await.unwrap();
     wait_until_dropped(&cluster, staged).await;
     let (first, second) = (cluster.store_folder(), add_second_store(&mut cluster).await);
     assert_eq!(count_records(&second, "revocations"), 1);
@@ -149,7 +154,7 @@ async fn work_goes_on_without_one_store_beyond_the_replicas_room_and_that_store_
     until(async || stamp(&second).filter(|stamp| Some(stamp) != stamp_before.as_ref())).await;
     assert!(first.join(BlobStore::key(landed)).exists());
     assert!(first.join(format!("staging/0/{staged}")).exists());
-    assert_eq!(count_records(&first, "revocations"), 2);
+    assert_eq!(count_records(&first, "revocations"), 1);
 }
 
 #[tokio::test]
@@ -173,7 +178,7 @@ async fn while_they_have_room_the_replicas_keep_what_one_store_lacks() {
 }
 
 #[tokio::test]
-async fn a_store_that_comes_back_empty_is_filled_again() {
+async fn a_store_that_comes_back_empty_is_filled_again_once_it_is_labelled() {
     let mut cluster = cluster_with_room(4 << 30).await;
     let first = cluster.store_folder();
     add_second_store(&mut cluster).await;
@@ -181,6 +186,12 @@ async fn a_store_that_comes_back_empty_is_filled_again() {
     wait_until_dropped(&cluster, staged).await;
     fs::rename(&first, first.with_extension("lost")).unwrap();
     fs::create_dir_all(first.join("founders")).unwrap();
+    let meanwhile = land(&cluster, "meanwhile").await;
+    cluster.wait_until_left_to_store(meanwhile).await;
+    assert!(store_problem(&cluster, 0).await.unwrap().contains("lacks the label"));
+    assert_eq!(fs::read_dir(&first).unwrap().count(), 1);
+
+    give_as_replacement(&Config::Folder(first.clone())).await;
     until(async || stamp(&first)).await;
     assert!(first.join(format!("staging/0/{staged}")).exists());
 }

@@ -14,7 +14,7 @@ use trunkline_state::{Command, Outcome, TokenId};
 
 use super::informed_nodes::list_uninformed;
 use super::token_names::names_taken_by_binding;
-use super::{Replica, audit, deployment, log_error, stored_revocations, token_list, unexpected};
+use super::{Replica, audit, log_error, stored_revocations, token_list, unexpected};
 use crate::state::token_id;
 
 /// OpenID Connect's own limit.
@@ -40,7 +40,7 @@ pub(super) async fn admin(
             | AdminRequest::RewriteRecordOfCurrentDisk
     ) {
         replica.confirm().await?;
-        context.token.check_standing(&*replica.known_revocations()?)?;
+        context.token.check_revocation(&*replica.known_revocations()?)?;
     }
     context.token.check_revocation(&replica.state.progress().revocations)?;
     let done = |outcome: Result<(), _>| outcome.map(|()| AdminReply::Done).map_err(log_error);
@@ -124,12 +124,7 @@ pub(super) async fn admin(
 }
 
 async fn rewrite_record(replica: &Replica, age: DiskAge) -> Result<AdminReply> {
-    let outcome = replica.log.rewrite_record(age).await;
-    // After a rolling restart, the leader has written the record into a new bucket by itself.
-    let has_record = outcome.is_ok() || replica.knows_leader();
-    if !(has_record && replica.store.adopt_new_buckets().await?) {
-        outcome.map_err(log_error)?;
-    }
+    replica.log.rewrite_record(age).await.map_err(log_error)?;
     Ok(AdminReply::Done)
 }
 
@@ -146,7 +141,6 @@ async fn create_token(
     let grant = super::token_names::resolve(replica, context, grant).await?;
     let serial = take_serial(replica, token_id(context.caller())).await?;
     let terms = TokenTerms {
-        deployment_marks: deployment::marks(replica, serial).await?,
         is_offline,
         ..TokenTerms::new(grant, serial, lifetime_s).created_by(context.caller())
     };

@@ -26,8 +26,8 @@ use trunkline_store::{Area, BlobStore};
 use super::lost_contents::find_lost;
 use super::staged_blobs::{forget_staged, fresh_blob_size};
 use super::{Replica, disk_error, own_store, waivers};
+use crate::read_back;
 use crate::state::LiveState;
-use crate::{read_back, seals};
 
 /// A few bytes can unpack to a megabyte, so the work of verifying needs a bound of its own.
 const PLAIN_BYTES_MAX: usize = 4 << 30;
@@ -319,7 +319,7 @@ impl Contents {
                 let unused = replica.used_chunks.others_in(&replica.state.tombstones());
                 if missing.iter().all(|file| unused.contains(&file.content.into())) {
                     absence = Ok(());
-                } else if absence.is_ok() && seals::has_only_a_bucket(replica) {
+                } else if absence.is_ok() && replica.stores.is_only_a_bucket() {
                     absence = own_store::confirm_absence(replica).await;
                     // The real bucket may have replaced an older copy between the search and the check.
                     if absence.is_ok() && !std::mem::replace(&mut is_second_look, true) {

@@ -8,7 +8,7 @@ use trunkline_consensus::{DiskPosition, MemberStatus, Witness};
 use trunkline_protocol::{DiskDetails, DiskInfo, MemberDisk, Result};
 
 use super::{Replica, log_error};
-use crate::{StoreWitness, seals};
+use crate::StoreWitness;
 
 /// As long as the search for peers can take.
 const STORE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -16,8 +16,14 @@ const STORE_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) async fn describe(replica: &Replica) -> Result<DiskInfo> {
     let witness = StoreWitness::new(replica.store.clone(), replica.key.trunk());
     let write = timeout(STORE_TIMEOUT, replica.log.probe_log());
+    // The survivor of a loss of data makes the same check before it founds the new trunk.
+    let could_found_trunk = problem_of(async {
+        replica.store.check_guards().await.map_err(io::Error::other)?;
+        replica.stores.check_is_current().await.map_err(io::Error::other)?;
+        witness.probe().await
+    });
     let (peers, store_problem, write) =
-        tokio::join!(replica.log.running_peers(), problem_of(witness.probe()), write);
+        tokio::join!(replica.log.running_peers(), could_found_trunk, write);
     let position = replica.log.disk_position().map_err(log_error)?;
     let position = position.map(|DiskPosition { generation, last_entry }| {
         (generation as u64, last_entry.term, last_entry.index)
@@ -41,10 +47,10 @@ pub(super) async fn describe(replica: &Replica) -> Result<DiskInfo> {
 /// Lists and reads each blob store, and tells why that fails, or why the store is not to be trusted.
 pub(super) async fn check_stores(replica: &Replica) -> Option<String> {
     problem_of(async {
-        // Any other request only says that one of two folders is down.
-        replica.store.check_mounted().await.map_err(io::Error::other)?;
+        // Any other request only says that one of two stores is down.
+        replica.store.check_guards().await.map_err(io::Error::other)?;
         StoreWitness::new(replica.store.clone(), replica.key.trunk()).newest_position().await?;
-        seals::check_is_trusted(replica).await.map_err(io::Error::other)
+        replica.stores.check_may_hold_only_copy().await.map_err(io::Error::other)
     })
     .await
 }

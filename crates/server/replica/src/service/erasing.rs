@@ -9,6 +9,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use trunkline_protocol::Result;
 use trunkline_state::{Command, PurgeTotals, disk_error};
+use trunkline_store::ownership::erasure::lacks_tombstone;
 
 use super::informed_nodes::own_token;
 use super::own_store::on_current_bucket;
@@ -80,7 +81,7 @@ pub(crate) async fn request_if_older(replica: &Replica) {
     let known = replica.state.tombstones();
     let firsts = known.iter().filter(|record| record.waives.or(record.repeats).is_none());
     let purged = firsts.map(|record| record.content).collect();
-    if replica.store.lacks_tombstone(replica.trunk_id(), &purged).await {
+    if lacks_tombstone(&replica.store, replica.trunk_id(), &purged).await {
         replica.extra_erasures.request();
     }
 }

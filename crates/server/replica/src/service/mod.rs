@@ -5,7 +5,6 @@ mod audit;
 mod branches;
 mod check_batches;
 mod contents;
-mod deployment;
 mod disk_info;
 mod drafts;
 pub(crate) mod erasing;
@@ -72,14 +71,14 @@ use trunkline_repo::{AdminService, HeldView, ReadService, RequestContext, WriteS
 use trunkline_state::{
     Outcome, Refusal, Reply, StateInfo, decode_reply, disk_error, find_change, unexpected,
 };
-use trunkline_store::BlobStore;
+use trunkline_store::{BlobStore, ClusterStores};
 
 use self::leading::whenever_leading;
 pub(crate) use self::objects::will_be_stored;
 pub(crate) use self::uploads::stage_overflow;
 use crate::duties::{FailingPuts, LeaderDuties};
 use crate::state::{LiveState, State, refusal_error};
-use crate::{Limits, feature_level, garbage, maintenance, seals, write_behind};
+use crate::{Limits, feature_level, garbage, maintenance, write_behind};
 
 pub use member_urls::MemberUrls;
 
@@ -121,8 +120,8 @@ pub struct ReplicaComponents {
     pub state: State,
     /// Trees and path history.
     pub derived: Derived,
-    /// The blob store.
-    pub store: BlobStore,
+    /// The blob stores, which must follow [what `state` records](State::recorded_stores).
+    pub stores: ClusterStores,
 }
 
 /// Implements the read, write and admin services on a replica. Cloning is cheap.
@@ -146,6 +145,8 @@ pub struct ReplicaInner {
     pub(crate) log: Consensus,
     pub(crate) state: State,
     pub(crate) derived: Derived,
+    pub(crate) stores: ClusterStores,
+    /// The objects in `stores`.
     pub(crate) store: BlobStore,
     pub(crate) failing_puts: FailingPuts,
     /// The uncompressed sizes of blobs that were recently found in the blob store.
@@ -154,12 +155,10 @@ pub struct ReplicaInner {
     staged_blobs: Cache<waivers::StoreKey, staged_blobs::StagedBlob>,
     /// How many tombstones every node that is up has had the time to hear of.
     spread_tombstones: std::sync::atomic::AtomicU64,
-    /// The number of the last seal by which the blob store has proved to be the cluster's.
-    recognised_seal: std::sync::atomic::AtomicU64,
+    recognition: own_store::Recognition,
     used_chunks: returned_chunks::UsedChunks,
     pub(crate) extra_erasures: erasing::ExtraErasures,
     paused_searches: lost_contents::PausedSearches,
-    stored_marks: deployment::StoredMarks,
     renewal_turns: renewal_turns::RenewalTurns,
     /// Limits how many upload entries this replica can have proposed and not yet applied.
     upload_entries: Semaphore,
@@ -195,9 +194,8 @@ impl Replica {
         tree_peers::start_answering(&replica);
         let held_bytes_max = write_behind::held_bytes_max(&replica);
         replica.log.set_duties(LeaderDuties::new(
-            replica.trunk_id(),
             state.clone(),
-            replica.store.clone(),
+            replica.stores.clone(),
             held_bytes_max,
             replica.failing_puts.clone(),
         ));
@@ -209,7 +207,6 @@ impl Replica {
             tasks.spawn(threads.clone().keep_running(worker.run(state.clone(), peers)));
         }
         tasks.spawn(write_behind::keep_storing(replica.clone()));
-        tasks.spawn(seals::keep_requiring(replica.clone()));
         tasks.spawn(garbage::keep_collecting(replica.clone()));
         tasks.spawn(whenever_leading(replica.clone(), trunkline_drafts::land_waiting_drafts));
         let trunk = replica.trunk_id();
@@ -248,7 +245,7 @@ impl Replica {
             log,
             state,
             derived,
-            store,
+            stores,
         } = assembly;
         // A replica serves nothing until it has caught up, which is later than this.
         let revocation_lease = trunkline_repo::RevocationLease::default();
@@ -268,17 +265,17 @@ impl Replica {
             log,
             state,
             derived,
-            store,
+            store: stores.blobs().clone(),
+            stores,
             stored_blobs: Cache::new(STORED_BLOBS_CACHE_ENTRIES),
             caching_nodes,
             erasure_problem: Default::default(),
             spread_tombstones: Default::default(),
-            recognised_seal: Default::default(),
+            recognition: Default::default(),
             used_chunks: Default::default(),
             extra_erasures: Default::default(),
             staged_blobs: Cache::new(STORED_BLOBS_CACHE_ENTRIES),
             paused_searches: lost_contents::PausedSearches::default(),
-            stored_marks: deployment::StoredMarks::default(),
             upload_entries: Semaphore::new(uploads::ENTRIES_AT_ONCE),
             check_queues: check_batches::CheckQueues::default(),
             views: views::cache(),

@@ -1,33 +1,40 @@
 //! Keeps a replica from drawing conclusions from a bucket that is not the cluster's current one.
 
-use std::sync::atomic::Ordering;
-
+use tokio::sync::Mutex;
 use tokio::time::timeout;
-use trunkline_protocol::Result;
+use trunkline_protocol::{Error, Result};
 use trunkline_store::{self as store, BlobStore};
 
 use super::Replica;
 use super::contents::{STORE_SILENCE_MAX, silent_store};
-use crate::seals::has_only_a_bucket;
+
+/// Lets one request at a time wait for a store that has failed to show its label.
+#[derive(Default)]
+pub(super) struct Recognition {
+    failure: parking_lot::Mutex<Option<Error>>,
+    retry: Mutex<()>,
+}
 
 impl Replica {
     /// The blob store, for reading contents. What a retired or foreign bucket holds, or lacks, says
     /// nothing about this cluster's contents.
     pub(super) async fn own_store(&self) -> Result<&BlobStore> {
-        if let Some(seal) = self.state.info().seal
-            && self.recognised_seal.load(Ordering::Relaxed) != seal.number
-        {
-            in_time(self.store.check_has_recorded_store(self.trunk_id(), Some(seal))).await?;
-            self.recognised_seal.store(seal.number, Ordering::Relaxed);
+        if self.stores.is_recognised() {
+            return Ok(&self.store);
         }
-        Ok(&self.store)
+        let (turn, failure) = (self.recognition.retry.try_lock(), &self.recognition.failure);
+        if let Some(last_failure) = failure.lock().clone().filter(|_| turn.is_err()) {
+            return Err(last_failure);
+        }
+        let outcome = in_time(self.stores.check_is_recognised()).await;
+        *failure.lock() = outcome.clone().err();
+        outcome.map(|()| &self.store)
     }
 }
 
 /// An older copy may serve what it holds, but an object that it lacks may exist all the same.
 pub(super) async fn confirm_absence(replica: &Replica) -> Result<()> {
-    let seal = replica.state.info().seal;
-    in_time(replica.store.check_is_no_older_copy(replica.trunk_id(), seal)).await
+    in_time(replica.stores.check_is_no_older_copy()).await
 }
 
 /// Runs requests on whose outcome the cluster will rely, and fails if an older copy of the only bucket has
@@ -40,11 +47,10 @@ pub(super) async fn on_current_bucket<T>(
     requests: impl Future<Output = Result<T, store::Error>>,
 ) -> Result<T, store::Error> {
     let check = || async {
-        if !has_only_a_bucket(replica) {
+        if !replica.stores.is_only_a_bucket() {
             return Ok(());
         }
-        let seal = replica.state.info().seal;
-        Box::pin(replica.store.check_is_no_older_copy(replica.trunk_id(), seal)).await
+        Box::pin(replica.stores.check_is_no_older_copy()).await
     };
     match check().await {
         Ok(()) => {

@@ -15,6 +15,7 @@ use trunkline_state::{
     Command, ErasureReport, PurgeTotals, TokenId, disk_error, erasure_reports, informed_nodes,
     token_id, tombstones, written_files,
 };
+use trunkline_store::ownership::erasure::{lacks_erasure, lacks_tombstone};
 
 use super::informed_nodes::{REPLICA_PREFIX, list_uninformed, match_members};
 use super::own_store::on_current_bucket;
@@ -103,8 +104,8 @@ fn erased_count(replica: &Replica, live: &LiveState) -> std::io::Result<u64> {
 async fn notice_older_store(replica: &Replica, statuses: &mut [PurgeStatus], erased_count: u64) {
     let done = BTreeSet::from_iter(statuses.iter().filter(|it| it.done).map(|it| it.content));
     let (lacks_tombstone, lacks_erasure) = tokio::join!(
-        timeout(STORE_WAIT, replica.store.lacks_tombstone(replica.trunk_id(), &done)),
-        timeout(STORE_WAIT, replica.store.lacks_erasure(replica.trunk_id(), erased_count)),
+        timeout(STORE_WAIT, lacks_tombstone(&replica.store, replica.trunk_id(), &done)),
+        timeout(STORE_WAIT, lacks_erasure(&replica.store, replica.trunk_id(), erased_count)),
     );
     if lacks_tombstone == Ok(true) || lacks_erasure == Ok(true) {
         replica.extra_erasures.request();

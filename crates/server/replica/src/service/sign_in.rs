@@ -12,12 +12,12 @@ use trunkline_protocol::{
 use trunkline_repo::ReadService;
 use trunkline_sign_in::{ClaimedName, People, Person, Renewal, check_name, is_look_alike};
 use trunkline_state::{
-    Command, NameHistory, Refusal, SignInRecord, TokenId, has_people, is_name_free,
-    name_last_given, name_of_person,
+    Command, NameHistory, Refusal, SignInRecord, has_people, is_name_free, name_last_given,
+    name_of_person,
 };
 
 use super::admin::check_subject;
-use super::{Replica, admin, deployment, disk_error, renewal_turns, renewals, token_list};
+use super::{Replica, admin, disk_error, renewal_turns, renewals, token_list};
 use crate::state::{LiveState, refusal_error};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -148,19 +148,11 @@ async fn terms_of_person(replica: &Replica, people: &People, name: &str) -> Resu
 }
 
 async fn new_terms(replica: &Replica, grant: Grant, lifetime_s: u64) -> Result<TokenTerms> {
-    let revocations = replica.known_revocations()?;
-    let mut deployment_marks =
-        Vec::from_iter(revocations.deployment_marks().map(|(mark, _)| mark.clone()));
-    // Only the very first token of a cluster comes here.
-    if deployment_marks.is_empty() {
-        let never_revoked = TokenId::new(grant.name.clone(), u64::MAX);
-        let serial = admin::take_serial(replica, never_revoked).await?;
-        deployment_marks = deployment::marks(replica, serial).await?;
-    }
+    // A replica that has no news of revocations signs nobody in.
+    replica.known_revocations()?;
     let (serials, random) = (Caller::RANDOM_SERIALS, u128::from_le_bytes(new_retry_id().0) as u64);
     Ok(TokenTerms {
         random_serial: Some(serials.start + random % (serials.end - serials.start)),
-        deployment_marks,
         ..TokenTerms::new(grant, admin::next_serial(replica), lifetime_s)
     })
 }

@@ -163,7 +163,7 @@ pub(super) async fn store_for_good(
     if objects.is_empty() {
         return Ok(());
     }
-    crate::seals::check_is_trusted(replica).await?;
+    replica.stores.check_may_hold_only_copy().await?;
     replica.store.put_all(objects.clone()).await?;
     objects.iter().for_each(|object| remember_stored(replica, object));
     let blobs = objects.iter().filter(|object| object.kind() == ObjectKind::Blob);

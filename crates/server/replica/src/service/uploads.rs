@@ -178,7 +178,7 @@ async fn replicate_to(
 
 /// Nothing reads these objects back, so each store must take them now.
 async fn put_unlogged(replica: &Replica, area: Area, objects: Vec<Object>) -> Result<()> {
-    crate::seals::check_is_trusted(replica).await?;
+    replica.stores.check_may_hold_only_copy().await?;
     for store in replica.store.each() {
         match area {
             Area::Permanent => store.put_all(objects.clone()).await?,

@@ -266,6 +266,15 @@ impl State {
         reached.await.expect("`self` keeps each waiter until its condition is met")
     }
 
+    /// Tells at any later time what the log says about the blob stores.
+    pub fn recorded_stores(&self) -> impl Fn() -> trunkline_store::Recorded + use<> {
+        let progress = self.watch();
+        move || {
+            let info = &progress.borrow().info;
+            trunkline_store::Recorded { seal: info.seal, pair: info.store_pair }
+        }
+    }
+
     fn announce(&self, progress: Progress) {
         let info = progress.info;
         self.0.progress.send_replace(progress);

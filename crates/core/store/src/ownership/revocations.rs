@@ -9,21 +9,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_model::{Tombstone, Tombstones, TrunkId};
 use trunkline_protocol::Revocations;
 
-use super::{BlobStore, Error};
-
-/// Exists once another trunk has succeeded this one.
-const CLOSED: &str = "closed";
-/// Exists once an administrator has said that this trunk will never run again.
-const GONE: &str = "gone";
-
-pub(super) fn folder_of(trunk: TrunkId) -> String {
-    format!("revocations/{trunk}")
-}
-
-/// Whether the trunk whose folder has these names needs no objects any more.
-pub(super) fn has_ended(names: &[String]) -> bool {
-    names.iter().any(|name| name == CLOSED || name == GONE)
-}
+use super::claims::{CLOSED, GONE, claimants, folder_of};
+use super::erasure::erase_for;
+use super::partners::{list_with_partner, put_with_partner};
+use crate::{BlobStore, Error};
 
 /// Writes and reads the copies of one trunk. It remembers what it has read.
 pub struct StoredRevocations {
@@ -41,7 +30,7 @@ impl StoredRevocations {
         StoredRevocations { store, trunk, folder, read_serials, missing }
     }
 
-    /// Durably stores the copy of a revocation. `current_pair` is the [pair](BlobStore::pair_id) that
+    /// Durably stores the copy of a revocation. `current_pair` is the [pair](super::partners::pair_id) that
     /// the log has named since it took the revocation.
     pub async fn put(
         &self,
@@ -50,7 +39,7 @@ impl StoredRevocations {
         current_pair: Option<u64>,
     ) -> Result<(), Error> {
         let key = format!("{}/{through}", self.folder);
-        self.store.put_with_partner(self.trunk, current_pair, &key, name.into()).await
+        put_with_partner(&self.store, self.trunk, current_pair, &key, name.into()).await
     }
 
     /// Stores those of `known` that have no copy.
@@ -79,7 +68,7 @@ impl StoredRevocations {
 
     /// Stores the tombstones, and deletes their objects. This also fails if a content has stayed for another trunk.
     pub async fn erase(&self, tombstones: &Tombstones) -> Result<(), Error> {
-        match self.store.erase_for(self.trunk, tombstones).await?.first() {
+        match erase_for(&self.store, self.trunk, tombstones).await?.first() {
             None => Ok(()),
             Some(trunk) => Err(Error::Unavailable(format!(
                 "the trunk {trunk} may still need a purged content; see `trunkline purge status`"
@@ -91,7 +80,7 @@ impl StoredRevocations {
     pub async fn other_trunks(&self) -> Result<BTreeMap<TrunkId, Tombstones>, Error> {
         let mut others = BTreeMap::new();
         for store in self.store.each() {
-            others.extend(store.claimants().await?);
+            others.extend(claimants(&store).await?);
         }
         others.remove(&self.trunk);
         Ok(others)
@@ -109,7 +98,9 @@ impl StoredRevocations {
     ///
     /// Fails if the trunk is closed, because later revocations then go to its successor.
     pub async fn read_missing(&mut self, known: &Revocations) -> Result<Revocations, Error> {
-        let keys = self.store.list_with_partner(self.trunk, &self.folder).await?;
+        let keys = list_with_partner(&self.store, self.trunk, &self.folder).await?;
+        // A foreign or emptied bucket lists no revocation either.
+        self.store.check_guards().await?;
         if keys.iter().any(|key| key == CLOSED) {
             return Err(Error::Config("this trunk has ended after a loss of data".into()));
         }
