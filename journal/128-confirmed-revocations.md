@@ -1,7 +1,7 @@
 # 128. `token revoke` waits until every node has confirmed
 
-**What holds today.** Each replica and regional cache records in the log which version of the revocations it knows. `token revoke` returns when all have the new version,
-or after 65 s, when the lease of any silent node has ended.
+**What holds today.** Each replica and regional cache records in the log which version of the revocations it knows. `token revoke` returns when all have the new version.
+After 65 s it [names the silent nodes and fails](516-done-means-that-every-holder-has-confirmed.md).
 
 ## The problem
 

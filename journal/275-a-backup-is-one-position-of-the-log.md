@@ -3,7 +3,7 @@
 ## What holds today
 
 A run of `backup` gets one `LogPosition` from a replica. It copies the lands, the branches and tags, the drafts and the audit stream up to that position, and then saves its index once.
-From format 6 on, the index names everything that a restore needs, except the tombstones, which must be able to run ahead.
+From format 6 on, the index names everything that a restore needs, except the tombstones, which must be able to run ahead. Since [entry 515](515-a-backup-is-whole-and-belongs-to-one-trunk.md), it holds no list of voided votes.
 
 ## The problem
 

@@ -2,7 +2,7 @@
 
 ## What holds today
 
-A backup chooses a position of the log, and then reads how its drafts stand. If one has changed meanwhile, the run moves to a later position, at most twice. It then undoes the later changes with the help of each draft's events.
+Nothing of this: [entry 515](515-a-backup-is-whole-and-belongs-to-one-trunk.md) replaces it. A backup reads only how landed drafts stand, and those never change.
 
 ## The problem
 

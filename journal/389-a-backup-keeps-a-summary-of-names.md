@@ -2,7 +2,7 @@
 
 ## What holds today
 
-From feature level 6, each run of `backup` saves every account's former names, and the number of audit events that explain all names. A restore counts the names of one account as one person. It doubts names only if the backup lacks some of those events.
+Nothing of this: [entry 515](515-a-backup-is-whole-and-belongs-to-one-trunk.md) replaces it. Names come from the audit stream alone.
 
 ## The problem
 

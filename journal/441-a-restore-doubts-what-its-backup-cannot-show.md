@@ -2,8 +2,7 @@
 
 ## What holds today
 
-A backup without [a summary of names](389-a-backup-keeps-a-summary-of-names.md) cannot show that its audit stream is whole. Its restore doubts each name that acted on a draft after the stream's last event, or up to ten minutes before it.
-A name in doubt may be anybody's. So its approval does not count, and its block counts as an owner's unless the vote names an account. The doubt passes through later backups, and ends when an administrator gives out the name again. [A block from release 0.2.0 stays in doubt beyond that](470-a-doubted-block-stays-doubted.md).
+Nothing of this: [entry 515](515-a-backup-is-whole-and-belongs-to-one-trunk.md) replaces it. Approvals lapse with a restore, and each account needs a binding if the audit stream has a gap.
 
 ## The problem
 

@@ -2,8 +2,7 @@
 
 ## What holds today
 
-A block that was cast under release 0.2.0 names no account. A restore marks its event if the backup has no summary of names, or if neither the summary nor the audit stream says who had the name.
-Where people sign in, a marked block counts as an owner's until it is withdrawn. It passes to the name's holder like any such block, so somebody can always withdraw it. The summary carries the marks into later backups.
+Nothing of this: [entry 515](515-a-backup-is-whole-and-belongs-to-one-trunk.md) replaces it. A block that names no account stays under its name.
 
 ## The problem
 

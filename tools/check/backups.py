@@ -22,7 +22,12 @@ class Archivist(Client):
         self.rng.choice(choices)()
 
     def back_up(self, **options):
-        event, got = self.cli("backup", self.rig.tmp / "backup", **options)
+        # Between the upgrade of the replicas and its own, a job may be refused, but only with that advice.
+        may_be_refused = not self.rig.upgraded.is_set() and "codes" not in options
+        codes = {"codes": (0, 1)} if may_be_refused else {}
+        event, got = self.cli("backup", self.rig.tmp / "backup", **options, **codes)
+        if may_be_refused and event["code"] == 1:
+            self.compare("P51", "upgrade trunkline" in event["said"], True, f"whether a refusal says to upgrade: {event['said']}")
         if event["code"] == 0:
             self.note("backup", **event, saw=got["seq"])
             self.has_backup = True

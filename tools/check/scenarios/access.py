@@ -72,7 +72,7 @@ def revoke_beside_a_cut_off_cache(it):
         it.must(path, node=node, who=thief)
     with rig.cut([cache], rig.replicas + rig.caches):
         time.sleep(6)  # An answer still gets through on an open connection, until the cache gives that up.
-        it.do("token", "revoke", thief, "--url", rig.replicas[0]["url"])
+        it.revoke_beside(thief, cache, "--url", rig.replicas[0]["url"])
         it.observe(
             "P114 P160",
             "whether a cache that is cut off served a token after `token revoke` had returned",

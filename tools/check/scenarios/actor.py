@@ -54,6 +54,13 @@ class Actor(Operator):
         need(code == 0, f"{self.name}: `{' '.join(map(str, args[:3]))}` exited {code}: {got}")
         return got
 
+    def revoke_beside(self, name, absent_node, *flags):
+        """Revokes a name while one node cannot confirm that. The command must say so."""
+        event, got = self.cli("token", "revoke", name, *flags)
+        named = [it.partition(":")[2] for it in got.get("unconfirmed", [])]
+        ending = [event["code"], absent_node["name"] in named]
+        self.observe("P160", "the exit code of an unconfirmed `token revoke`, and whether it named the node", ending, [75, True])
+
     def start(self, *args, cwd=None):
         return subprocess.Popen(
             [self.rig.program, *map(str, args)],

@@ -298,7 +298,7 @@ def revoke_beside_a_cache_that_reaches_nothing(it):
     )
     with rig.cut([cache], rig.replicas + rig.caches):
         time.sleep(6)  # An answer still gets through on an open connection, until the cache gives that up.
-        it.do("token", "revoke", thief, "--url", rig.replicas[0]["url"])
+        it.revoke_beside(thief, cache, "--url", rig.replicas[0]["url"])
         event = it.ask(path, node=cache, who=thief)[0]
     note_fault(it, "cut_cache_and_store")
     it.observe(

@@ -42,9 +42,10 @@ def is_done(actor: Actor, path: str) -> bool:
     return code == 0 and any(purge["path"] == path and purge["done"] for purge in status["purges"])
 
 
-def await_done(actor: Actor, path: str, seconds: int) -> bool:
+def await_done(actor: Actor, path: str, seconds: int, meanwhile: Callable[[], None] = lambda: None) -> bool:
     deadline = now() + seconds
     while not (has_ended := is_done(actor, path)) and now() < deadline:
+        meanwhile()
         time.sleep(0.3)
     return has_ended
 
@@ -87,6 +88,11 @@ class PurgeLoad(Workload):
         time.sleep(self.rng.uniform(0, 0.6) ** 2)
         return work()
 
+    def back_up_after_the_load(self) -> None:
+        """A purge waits for the backup, whose own client has stopped by then."""
+        if self.rig.stop.is_set():
+            self.cli("backup", self.rig.tmp / "backup")
+
     def leak_and_purge(self) -> None:
         kind = self.rng.choice(KINDS)
         name = f"{kind}{next(self.serial)}"
@@ -117,7 +123,8 @@ class PurgeLoad(Workload):
         secret["answers_afterwards"] = [
             self.write({f"{name}/later": data}, as_draft)[0] for as_draft in (False, True) if self.chance(0.5)
         ]
-        self.observe("P282", "whether a purge under faults was done within 240 s", await_done(self, path, 240), True, name)
+        has_ended = await_done(self, path, 240, self.back_up_after_the_load)
+        self.observe("P282", "whether a purge under faults was done within 240 s", has_ended, True, name)
         secret["done"] = now()
         each(lambda node: self.read_file((revision, path, data), node), self.rig.nodes)
         self.secrets[name] = secret | {"holders_when_done": holders_among_servers(self.rig, [sample])}

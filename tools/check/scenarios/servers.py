@@ -219,7 +219,7 @@ def json_land_on_a_lost_base(it):
     rig.kill(survivor, how=signal.SIGTERM)
     base = it.put({"file": "lost\n"})
     request = {"change_id": it.mark()} | it.request({"file": "lost\nand edited\n"}, base=base)
-    it.do("token", "revoke", thief)
+    it.revoke_beside(thief, survivor)
     rig.kill(*lost)
     rig.start(survivor)
     it.go_on_after_a_loss()

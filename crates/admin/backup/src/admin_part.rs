@@ -5,14 +5,14 @@
 
 use serde::{Deserialize, Serialize};
 use trunkline_client::Client;
-use trunkline_model::{ContentId, codec};
-use trunkline_protocol::{AuditEvent, AuditKind, Error, HookList, NameSummary, Revocations};
+use trunkline_model::{ContentId, TrunkId, codec};
+use trunkline_protocol::{AuditEvent, Error, HookList};
 use trunkline_state::AdminRecord;
 use trunkline_store::BlobStore;
 
+use crate::BackupError;
 use crate::drafts::{hash_of, read_checked};
 use crate::hooks::HooksCopy;
-use crate::{BackupError, index};
 
 const FOLDER: &str = "audit";
 
@@ -24,6 +24,8 @@ type AuditFile = (u64, ContentId);
 pub(crate) struct AdminPart {
     audit: Vec<AuditFile>,
     hooks: Option<HooksCopy>,
+    /// The trunk of that run. After a take-over with a `read` token, it is not the backup's.
+    pub(crate) trunk: Option<TrunkId>,
 }
 
 impl AdminPart {
@@ -36,7 +38,7 @@ impl AdminPart {
         };
         let mut audit = Vec::from_iter(store.list_named(FOLDER).await?.iter().filter_map(parse));
         audit.sort();
-        Ok(AdminPart { audit, hooks: HooksCopy::newest_file(store).await? })
+        Ok(AdminPart { audit, hooks: HooksCopy::newest_file(store).await?, trunk: None })
     }
 
     /// Each change of a hook is an event too, so this tells which of two parts is the newer.
@@ -44,16 +46,13 @@ impl AdminPart {
         self.audit.last().map_or(0, |(last, _)| *last)
     }
 
-    /// Adds the cluster's events up to the number `end`.
-    ///
-    /// The mere start of a restored cluster makes events. If `may_be_trial`, those wait for a further
-    /// event, because with them the cluster beside a trial could not continue the backup.
-    pub(crate) async fn add_audit(
+    /// Adds the cluster's events up to the number `end`, and replaces the hooks.
+    pub(crate) async fn update(
         &mut self,
         store: &BlobStore,
         client: &Client,
         end: u64,
-        may_be_trial: bool,
+        HookList { hooks, version, .. }: HookList,
     ) -> Result<(), BackupError> {
         if let Some(&file @ (last, _)) = self.audit.last()
             && (last > end
@@ -64,39 +63,15 @@ impl AdminPart {
         while self.last_audit_event() < end {
             let mut events = client.audit_events(self.last_audit_event() + 1).await?;
             events.retain(|event| event.number <= end);
-            if may_be_trial
-                && events.last().is_some_and(|last| last.number == end)
-                && is_only_a_start(&events)
-            {
-                break;
-            }
             let lags = || Error::unavailable("a node lacks a part of the audit stream; try again");
             let (last, bytes) = (events.last().ok_or_else(lags)?.number, codec::encode(&events));
             let file = (last, hash_of(&bytes));
             store.put_named(&path_of(file), bytes.into()).await?;
             self.audit.push(file);
         }
-        Ok(())
-    }
-
-    pub(crate) async fn set_hooks(
-        &mut self,
-        store: &BlobStore,
-        HookList { hooks, version, .. }: HookList,
-        format: u32,
-    ) -> Result<(), BackupError> {
-        if let Some(version) = version.filter(|_| format < index::FORMAT) {
-            HooksCopy::write_file(store, &hooks, version).await?;
-        }
         self.hooks = version.map(|_| HooksCopy::of(&hooks));
+        self.trunk = Some(client.trunk());
         Ok(())
-    }
-
-    /// What a restore learns from the summary beyond this part.
-    pub(crate) fn record_of_names(&self, summary: NameSummary) -> AdminRecord {
-        let NameSummary { explained_by, renames, doubted, doubted_blocks } = summary;
-        let are_explained = explained_by.is_some_and(|count| count <= self.last_audit_event());
-        AdminRecord::Names { renames, are_explained, doubted, doubted_blocks }
     }
 
     /// All records, in the order in which a restore repeats them.
@@ -117,16 +92,6 @@ impl AdminPart {
             records.push(AdminRecord::Hooks(hooks.read(store).await?));
         }
         Ok(records)
-    }
-}
-
-/// Whether these are the events of a new cluster's first tokens, and of the one that replaces its first admin token.
-fn is_only_a_start(events: &[AuditEvent]) -> bool {
-    let is_founding = |kind: &AuditKind| matches!(kind, AuditKind::TokenCreated { serial, .. } if *serial == Revocations::first_serial(0));
-    match Vec::from_iter(events.iter().map(|it| &it.entry.kind).filter(|it| !is_founding(it)))[..] {
-        [] => true,
-        [AuditKind::TokenCreated { name, .. }] => name == "admin" && events.len() > 1,
-        _ => false,
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use trunkline_model::{ObjectId, Seq, Tombstones, TrunkId};
+use trunkline_model::{ObjectId, Seq, TrunkId};
 use trunkline_state::Week;
 use trunkline_store::BlobStore;
 
@@ -18,8 +18,6 @@ pub struct Backup {
     pub(crate) index_damage: Option<String>,
     /// Whether a restore keeps the purges of a trunk that is not known to have written the backup.
     pub(crate) keeps_purges_of: BTreeMap<TrunkId, bool>,
-    /// The purges of which a restore has heard from outside the new cluster's blob stores.
-    pub(crate) reported_purges: Vec<(TrunkId, Tombstones)>,
     /// Whether a restore fills the blob store of a cluster that may go on running.
     pub(crate) is_repair: bool,
 }
@@ -31,8 +29,8 @@ impl Backup {
     pub const INDEX_FOLDER: &str = "index";
 
     fn new(store: BlobStore, index: Index, index_damage: Option<String>) -> Self {
-        let (keeps_purges_of, reported_purges, is_repair) = Default::default();
-        Backup { store, index, index_damage, keeps_purges_of, reported_purges, is_repair }
+        let (keeps_purges_of, is_repair) = Default::default();
+        Backup { store, index, index_damage, keeps_purges_of, is_repair }
     }
 
     /// Opens the backup in this store.
@@ -61,7 +59,7 @@ impl Backup {
     pub async fn open_or_create(store: BlobStore) -> Result<Self, BackupError> {
         match Backup::open(store.clone()).await {
             Err(BackupError::NoBackup) => {
-                let mut index = Index::empty();
+                let index = Index::empty();
                 index.save(&store).await?;
                 Ok(Backup::new(store, index, None))
             }
@@ -74,7 +72,7 @@ impl Backup {
         self.index.tip().seq
     }
 
-    /// When the first run began, in microseconds since 1970. That is 0 if release 0.1.0 wrote the index.
+    /// When the first run began, in microseconds since 1970. That is 0 for the earliest backups.
     pub fn created_at_us(&self) -> u64 {
         self.index.created_at_us.unwrap_or(0)
     }

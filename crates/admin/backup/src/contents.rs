@@ -130,12 +130,6 @@ fn from_cluster(
             Err(error) => error,
         };
         let ids = Vec::from_iter(awaited.drain());
-        if error.code == ErrorCode::Unsupported
-            && matches!(requester, ObjectRequester::VerifierOfWeek(_))
-        {
-            // Release 0.2.0 reads only one copy of a draft's content.
-            return from_cluster(client.clone(), ObjectRequester::Client, ids);
-        }
         let is_about_one = !error.is_retryable() || store::Error::reports_damage(&error);
         if ids.len() > 1 && (is_about_one || ids.len() <= OBJECTS_IN_FLIGHT) {
             let client = client.with_deadline(ASK_AGAIN_FOR);

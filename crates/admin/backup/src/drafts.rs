@@ -9,7 +9,8 @@ use trunkline_client::Client;
 use trunkline_model::{
     ContentId, DraftEvent, DraftEventKind, EventNumber, FileEntry, Mode, codec, identify_content,
 };
-use trunkline_state::{DraftHistoryEntry, Week};
+use trunkline_protocol::Draft;
+use trunkline_state::{DraftHistoryEntry, DraftStanding, Week};
 
 use crate::lost_files::LostFile;
 use crate::segments::read_file;
@@ -127,7 +128,7 @@ pub(crate) fn is_copy_of(stored: &DraftEvent, current: &DraftEvent) -> bool {
 }
 
 /// The cluster's events after the number `after`, up to the number `end`.
-pub(crate) fn events_between(
+fn events_between(
     client: &Client,
     after: EventNumber,
     end: EventNumber,
@@ -145,29 +146,27 @@ pub(crate) async fn next_batch(
     end: DraftsEnd,
 ) -> Result<Vec<DraftHistoryEntry>, BackupError> {
     let complete = |event: DraftEvent| async move {
-        use DraftEventKind::{Rebased, Renewed, Saved};
-        if !matches!(event.kind, Saved | Rebased | Renewed { .. }) {
-            return Ok(DraftHistoryEntry {
-                event,
-                version: None,
-                changes: Vec::new(),
-                is_void: None,
-                standing: None,
-            });
+        let (version, changes, is_void, standing) = Default::default();
+        let mut entry = DraftHistoryEntry { event, version, changes, is_void, standing };
+        match entry.event.kind {
+            DraftEventKind::Saved | DraftEventKind::Rebased | DraftEventKind::Renewed { .. } => {
+                let (mut version, changes) = futures::try_join!(
+                    client.draft_version(entry.event.version),
+                    client.draft_changes(entry.event.version)
+                )?;
+                // A restored cluster would not find contents under the week of a renewal after `end`.
+                version.week = version.week.min(end.week);
+                (entry.version, entry.changes) = (Some(version), changes);
+            }
+            DraftEventKind::Landed { .. } => {
+                // A landed draft never changes again.
+                let Draft { reviews, checks, ejected, .. } =
+                    client.draft(entry.event.draft.clone()).await?;
+                entry.standing = Some(DraftStanding { reviews, checks, ejection: ejected });
+            }
+            _ => {}
         }
-        let (mut version, changes) = futures::try_join!(
-            client.draft_version(event.version),
-            client.draft_changes(event.version)
-        )?;
-        // A restored cluster would not find contents under the week of a renewal after `end`.
-        version.week = version.week.min(end.week);
-        Ok(DraftHistoryEntry {
-            event,
-            version: Some(version),
-            changes,
-            is_void: None,
-            standing: None,
-        })
+        Ok(entry)
     };
     let events = events_between(client, after, end.last_event);
     let mut entries = events.map_ok(complete).try_buffered(VERSIONS_AT_ONCE);

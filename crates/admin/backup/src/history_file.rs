@@ -26,7 +26,7 @@ use crate::drafts::{DraftsEnd, hash_of};
 const LABEL: &str = "trunkline-history-v2";
 const LABEL_WITH_DRAFTS: &str = "trunkline-history-v3";
 const LABEL_WITH_RELEASES: &str = "trunkline-history-with-releases";
-const LABEL_OF_ADMIN_RECORDS: &str = "trunkline-admin-records ";
+const LABEL_OF_ADMIN_RECORDS: &str = "trunkline-admin-records-v2 ";
 const LABEL_OF_EMPTY_BACKUP: &str = "trunkline-empty-backup";
 
 /// The history file of a new, empty trunk.

@@ -9,7 +9,7 @@ use trunkline_protocol::Hook;
 use trunkline_store::BlobStore;
 
 use crate::BackupError;
-use crate::drafts::{hash_of, read_checked};
+use crate::drafts::read_checked;
 
 const FOLDER: &str = "hooks";
 
@@ -32,23 +32,6 @@ impl HooksCopy {
 
     pub(crate) async fn newest_file(store: &BlobStore) -> Result<Option<Self>, BackupError> {
         Ok(list(store).await?.into_iter().max().map(HooksCopy::File))
-    }
-
-    /// Writes the file from which release 0.2.0 restores the hooks.
-    pub(crate) async fn write_file(
-        store: &BlobStore,
-        hooks: &[Hook],
-        version: u64,
-    ) -> Result<(), BackupError> {
-        let progress = hooks.iter().map(|hook| hook.progress.position.total()).sum();
-        let bytes = codec::encode(&hooks);
-        let new = (version, progress, hash_of(&bytes));
-        store.put_named(&path_of(new), bytes.into()).await?;
-        for old in list(store).await?.into_iter().filter(|file| *file < new) {
-            // A bucket may forbid deletions, and an old file does no harm.
-            let _ = store.delete_named(&path_of(old)).await;
-        }
-        Ok(())
     }
 
     pub(crate) async fn read(&self, store: &BlobStore) -> Result<Vec<Hook>, BackupError> {

@@ -13,7 +13,6 @@ use std::time::UNIX_EPOCH;
 
 use serde::{Deserialize, Serialize};
 use trunkline_model::{ContentId, EventNumber, Seq, TrunkId};
-use trunkline_protocol::NameSummary;
 use trunkline_state::Week;
 use trunkline_store::BlobStore;
 
@@ -28,14 +27,13 @@ use crate::{Backup, BackupError};
 /// The newest format that this program writes. It also reads every earlier one. Format 2 numbered the fields
 /// of changesets, 3 added drafts, 4 added renewals of versions and voided votes, and 5 added branches and tags.
 /// In format 6, the index names every part of the backup, and the landed files that it lacks.
+/// Format 7 belongs to one trunk, and lists no voided votes.
 ///
 /// Unknown fields in the index and in changesets are skipped, so only a change that older programs
 /// must not ignore needs a new number.
-pub(crate) const FORMAT: u32 = 6;
-/// Below this feature level a cluster can go back to release 0.2.0, which must then be able to restore
-/// its backup. So the backup keeps the earlier format, unless it lacks a landed file.
-pub(crate) const FORMAT_FEATURE_LEVEL: u32 = 6;
-const EARLIER_FORMAT: u32 = 5;
+pub(crate) const FORMAT: u32 = 7;
+/// From this format on, the index names the audit stream and the hooks.
+const ADMIN_PART_FORMAT: u32 = 6;
 
 /// The checksum is the first field of the JSON text, and covers all the bytes after that field.
 const CHECKSUM_OPENING: &str = r#"{"checksum":""#;
@@ -45,10 +43,10 @@ const LOAD_ATTEMPTS_MAX: usize = 8;
 /// An index is saved only after everything that it names is durable, so an interrupted run leaves
 /// the backup as it was.
 pub(crate) struct Index {
-    pub(crate) format: u32,
-    /// Rises with each save from format 6 on.
+    format: u32,
+    /// Rises with each run from format 6 on.
     generation: u64,
-    /// Tells this backup from an earlier one in the same place. Release 0.1.0 leaves it out.
+    /// Tells this backup from an earlier one in the same place. The earliest backups lack it.
     pub(crate) created_at_us: Option<u64>,
     pub(crate) segments: Vec<Segment>,
     pub(crate) drafts: DraftIndex,
@@ -56,16 +54,12 @@ pub(crate) struct Index {
     pub(crate) lost: LostFiles,
     pub(crate) admin: AdminPart,
     pub(crate) voided_lists: BTreeSet<String>,
-    /// The trunk of the last run, and the serial of the newest revocation that those lists reflect.
-    pub(crate) last_revocation: Option<(TrunkId, u64)>,
-    /// The sorted serials of all revocations that those lists reflect, if they are known.
-    pub(crate) revocation_serials: Option<Vec<u64>>,
-    /// The names at the last run, if its cluster could tell.
-    pub(crate) names: Option<NameSummary>,
-    /// The trunks whose runs have saved an index, in the order of their first runs. Release 0.2.0 leaves them out.
-    pub(crate) saved_by: Vec<TrunkId>,
-    /// The last trunk that has added a land or an event, if that is known.
-    pub(crate) extended_by: Option<TrunkId>,
+    /// The trunk to which the backup belongs, once a run has recorded one.
+    pub(crate) trunk: Option<TrunkId>,
+    /// How often the backup has gone from one trunk to another.
+    pub(crate) take_overs: u64,
+    /// How many events the trunk's audit stream had at the last run, if that is known.
+    audit_end: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -88,25 +82,34 @@ struct IndexFields {
     admin: AdminPart,
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     voided_lists: BTreeSet<String>,
+    trunk: Option<TrunkId>,
+    #[serde(default)]
+    take_overs: u64,
+    audit_end: Option<u64>,
+    /// Formats 5 and 6 may have the trunk of the last run here.
+    #[serde(skip_serializing)]
     last_revocation: Option<(TrunkId, u64)>,
-    revocation_serials: Option<Vec<u64>>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    names: Option<NameSummary>,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    saved_by: Vec<TrunkId>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    extended_by: Option<TrunkId>,
+    #[serde(skip_serializing)]
+    names: Option<EarlierAuditEnd>,
+}
+
+/// The form in which formats 5 and 6 may have [`Index::audit_end`].
+#[derive(Deserialize)]
+struct EarlierAuditEnd {
+    explained_by: Option<u64>,
 }
 
 /// How far an index has come. No number of a feed falls while the log grows, so the later of two
 /// moments has the greater position.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Position {
+    /// Comes first, so that no late run of the former trunk undoes a take-over.
+    take_overs: u64,
     land: Seq,
     event: EventNumber,
     release_event: u64,
     week: Week,
-    /// Lets the later run count if only a rename, a revocation, a repair or a hook's progress lies between two.
+    /// Lets the later run count if only an audit event, a repair or a hook's progress lies between two.
     generation: u64,
     /// Comes last, because a run with a `read` token cannot raise it.
     audit_event: u64,
@@ -124,14 +127,22 @@ impl IndexName {
         let (numbers, checksum) = name.rsplit_once('-')?;
         let mut numbers: Vec<u64> =
             numbers.split('-').map(|it| it.parse().ok()).collect::<Option<_>>()?;
-        if (3..6).contains(&numbers.len()) {
-            numbers.resize(6, 0);
+        if (3..7).contains(&numbers.len()) {
+            numbers.resize(7, 0);
         }
-        let [land, event, week, release_event, audit_event, generation] = numbers[..] else {
+        let [land, event, week, release_event, audit_event, generation, take_overs] = numbers[..]
+        else {
             return None;
         };
-        let position =
-            Position { land: Seq(land), event, week, release_event, audit_event, generation };
+        let position = Position {
+            land: Seq(land),
+            event,
+            week,
+            release_event,
+            audit_event,
+            generation,
+            take_overs,
+        };
         Some(IndexName { position, checksum: checksum.parse().ok()? })
     }
 
@@ -143,8 +154,9 @@ impl IndexName {
 
 impl fmt::Display for IndexName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Position { land, event, week, release_event, audit_event, generation } = self.position;
-        let rest = format!("-{release_event}-{audit_event}-{generation}");
+        let Position { land, event, week, release_event, audit_event, generation, take_overs } =
+            self.position;
+        let rest = format!("-{release_event}-{audit_event}-{generation}-{take_overs}");
         let rest = rest.trim_end_matches("-0");
         write!(f, "{}/{land}-{event}-{week}{rest}-{}", Backup::INDEX_FOLDER, self.checksum)
     }
@@ -176,13 +188,13 @@ impl IndexCopy {
             created_at_us,
             generation,
             mut lost,
-            admin,
+            mut admin,
             voided_lists,
+            trunk,
+            take_overs,
+            audit_end,
             last_revocation,
-            revocation_serials,
             names,
-            saved_by,
-            extended_by,
         } = IndexFields::deserialize(value).map_err(malformed)?;
         if format > 2 && drafts.is_none() {
             return Err(damaged(name, "it lacks the list of drafts"));
@@ -190,6 +202,8 @@ impl IndexCopy {
         let mut drafts = drafts.unwrap_or_default();
         lost.append(&mut drafts.lost);
         let lost = LostFiles(lost);
+        let trunk = trunk.or(last_revocation.map(|(trunk, _)| trunk));
+        admin.trunk = admin.trunk.or(trunk);
         let index = Index {
             format,
             generation,
@@ -200,11 +214,9 @@ impl IndexCopy {
             lost,
             admin,
             voided_lists,
-            last_revocation,
-            revocation_serials,
-            names,
-            saved_by,
-            extended_by,
+            trunk,
+            take_overs,
+            audit_end: audit_end.or(names.and_then(|names| names.explained_by)),
         };
         Ok(IndexCopy { index, checksum })
     }
@@ -236,16 +248,14 @@ impl Index {
             segments: Vec::new(),
             drafts: DraftIndex::default(),
             releases: Vec::new(),
-            format: EARLIER_FORMAT,
+            format: FORMAT,
             generation: 0,
             lost: LostFiles::default(),
             admin: AdminPart::default(),
             voided_lists: BTreeSet::new(),
-            last_revocation: None,
-            revocation_serials: None,
-            names: None,
-            saved_by: Vec::new(),
-            extended_by: None,
+            trunk: None,
+            take_overs: 0,
+            audit_end: None,
         }
     }
 
@@ -257,15 +267,26 @@ impl Index {
         self.releases.last().map_or(0, |segment| segment.through)
     }
 
+    /// Whether the backup holds every event that its trunk's audit stream had at the last run.
+    pub(crate) fn has_whole_audit_stream(&self) -> bool {
+        self.admin.trunk == self.trunk
+            && self.audit_end.is_some_and(|end| end <= self.admin.last_audit_event())
+    }
+
     fn position(&self) -> Position {
         // An index without drafts is stored without its week.
         let week = if self.drafts.segments.is_empty() { 0 } else { self.drafts.week };
         Position {
+            take_overs: self.take_overs,
             land: self.tip().seq,
             event: self.drafts.last_event(),
             week,
             release_event: self.release_event_count(),
-            audit_event: if self.format < FORMAT { 0 } else { self.admin.last_audit_event() },
+            audit_event: if self.format < ADMIN_PART_FORMAT {
+                0
+            } else {
+                self.admin.last_audit_event()
+            },
             generation: self.generation,
         }
     }
@@ -274,14 +295,17 @@ impl Index {
     /// with the other.
     pub(crate) async fn load(store: &BlobStore) -> Result<(Index, Option<String>), BackupError> {
         let (mut index, mut damage) = Self::load_either_copy(store).await?;
-        if index.format < FORMAT {
+        if index.format < ADMIN_PART_FORMAT {
             index.admin = AdminPart::from_listings(store).await?;
+            index.admin.trunk = index.trunk;
         }
         // A run with a `read` token may have overtaken an administrator's run without knowing of it.
-        let held = index.admin.last_audit_event();
-        let is_newer = |name: &IndexName| name.position.audit_event > held;
+        let (held, take_overs) = (index.admin.last_audit_event(), index.take_overs);
+        let is_newer = |IndexName { position, .. }: &IndexName| {
+            position.audit_event > held && position.take_overs == take_overs
+        };
         match read_best(store, |name| is_newer(name).then_some(name.position.audit_event)).await? {
-            Some((_, Ok(other))) => (index.admin, index.format) = (other.admin, other.format),
+            Some((_, Ok(other))) => index.admin = other.admin,
             Some((_, Err(BackupError::Damaged(why)))) => damage = Some(why),
             Some((_, Err(error))) => return Err(error),
             None => {}
@@ -320,21 +344,18 @@ impl Index {
         }
     }
 
-    /// Two runs that overlap start from one generation. The one that has seen the longer audit stream in the
-    /// cluster must end with the higher one, whether or not its token may read that stream.
-    pub(crate) fn advance_generation(&mut self, audit_events_of_cluster: u64) {
-        if self.format == FORMAT {
-            self.generation = self.generation.saturating_add(audit_events_of_cluster);
-        }
+    /// Notes the end of a run, which has seen this many audit events in the cluster.
+    pub(crate) fn finish_run(&mut self, audit_end: u64) {
+        (self.format, self.audit_end) = (FORMAT, Some(audit_end));
+        // Two runs that overlap start from one generation. The one that has seen the longer audit stream
+        // must end with the higher one, whether or not its token may read that stream.
+        self.generation = self.generation.saturating_add(audit_end).saturating_add(1);
     }
 
     /// Stores both copies durably, and deletes the indexes that are not as far.
-    pub(crate) async fn save(&mut self, store: &BlobStore) -> Result<(), BackupError> {
+    pub(crate) async fn save(&self, store: &BlobStore) -> Result<(), BackupError> {
         let (lost_of_drafts, lost): (_, Vec<_>) =
             self.lost.0.iter().cloned().partition(|it| it.week.is_some());
-        let is_newest_format = self.format == FORMAT || !lost.is_empty();
-        self.format = if is_newest_format { FORMAT } else { EARLIER_FORMAT };
-        self.generation = self.generation.saturating_add(is_newest_format.into());
         // A week without drafts would be compared with that of another cluster, and mean nothing.
         let (week, segments) = (self.position().week, self.drafts.segments.clone());
         let fields = IndexFields {
@@ -345,13 +366,13 @@ impl Index {
             created_at_us: self.created_at_us,
             generation: self.generation,
             lost,
-            admin: if is_newest_format { self.admin.clone() } else { AdminPart::default() },
+            admin: self.admin.clone(),
             voided_lists: self.voided_lists.clone(),
-            last_revocation: self.last_revocation,
-            revocation_serials: self.revocation_serials.clone(),
-            names: self.names.clone(),
-            saved_by: self.saved_by.clone(),
-            extended_by: self.extended_by,
+            trunk: self.trunk,
+            take_overs: self.take_overs,
+            audit_end: self.audit_end,
+            last_revocation: None,
+            names: None,
         };
         let fields = serde_json::to_string(&fields).expect("the index serialises into memory");
         let covered = fields.strip_prefix('{').expect("a struct is a JSON object");
@@ -361,7 +382,8 @@ impl Index {
         store.put_named(Backup::INDEX, text.clone().into()).await?;
         store.put_named(&name.to_string(), text.into()).await?;
         let is_outdone = |other: &IndexName| {
-            *other < name && other.position.audit_event <= name.position.audit_event
+            other.position.take_overs < name.position.take_overs
+                || *other < name && other.position.audit_event <= name.position.audit_event
         };
         for other in IndexName::list(store).await?.into_iter().filter(is_outdone) {
             // A bucket may forbid deletions. An index that stays only takes space.

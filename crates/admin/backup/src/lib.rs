@@ -6,6 +6,7 @@
 //! that have not expired. It holds no trees, tokens or keys: trees are derived again, and a restored cluster is a new trunk.
 //!
 //! - [`Backup::update`] brings it up to one position of the cluster's log, through an ordinary client.
+//!   A backup belongs to one trunk, whose log records its place, so that purges wait for it.
 //! - [`Backup::restore`] fills a new cluster's blob store, and writes the history with which its
 //!   first replicas are bootstrapped. [`read_history`] reads that history.
 //! - [`Backup::verify`] and [`verify_cluster`] name whatever is damaged. With a [`VerifyRecord`], they
@@ -21,17 +22,16 @@ mod format_1;
 mod history_file;
 mod hooks;
 mod index;
-mod late_revocations;
 mod listing;
 mod lost_files;
 mod moment;
 mod named_files;
+mod place;
 mod progress;
 mod purged_heads;
 mod releases;
 mod restore;
 mod segments;
-mod standings;
 mod tombstones;
 mod update;
 mod verify;
@@ -50,7 +50,7 @@ pub use progress::{BackupProgress, OnProgress};
 pub use restore::Restored;
 use trunkline_model::{Seq, TrunkId, VersionNumber};
 pub use trunkline_state::HistoryItem;
-pub use update::Updated;
+pub use update::{Destination, Updated};
 pub use verify::VerifyReport;
 pub use verify_cluster::verify_cluster;
 pub use verify_record::VerifyRecord;
@@ -76,6 +76,18 @@ pub enum BackupError {
     /// The backup was written by a newer version.
     #[error("the backup has format {0}, and this program reads formats 1 to {known}; upgrade trunkline", known = index::FORMAT)]
     Format(u32),
+    /// A trial must not end the backups of the real cluster.
+    #[error(
+        "the backup belongs to the trunk {0}; back up to a new place, or add `--take-over` if this \
+         cluster has replaced that trunk for good"
+    )]
+    OtherTrunk(TrunkId),
+    /// A backup decodes each record and encodes it again, which drops the fields that it does not know.
+    #[error(
+        "the cluster uses feature level {0}, so this program would leave some of its records out; \
+         upgrade trunkline on the machine that runs `backup`"
+    )]
+    NewerCluster(u32),
     /// Adding to the backup would mix two histories.
     #[error(
         "the backup ends at a land {0} that this cluster does not have; back up to a new place"

@@ -1,12 +1,14 @@
 //! Restores a backup: fills a blob store, and writes the history file.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use futures::TryStreamExt;
-use trunkline_model::{Seq, codec};
-use trunkline_state::{Week, restore_receipt};
+use trunkline_model::{Seq, Timestamp, codec};
+use trunkline_protocol::{AuditEntry, AuditKind};
+use trunkline_state::{AdminRecord, Week, restore_receipt};
 use trunkline_store::BlobStore;
 use trunkline_store::ownership::shared_weeks::{StagedList, put_staged_list};
 
@@ -14,7 +16,6 @@ use crate::contents::{ObjectSource, StoreArea, chunks_of};
 use crate::copy::{copy, copy_unlisted};
 use crate::drafts::DraftsEnd;
 use crate::history_file::{HistoryWriter, announce_admin_records};
-use crate::late_revocations::LateRevocations;
 use crate::listing::Listing;
 use crate::named_files::{self, Files, by_week};
 use crate::purged_heads::PurgedHeads;
@@ -26,8 +27,8 @@ pub struct Restored {
     pub unread_through: Seq,
     /// Names each purged file that the head of the trunk or of an open branch has.
     pub purged_at_heads: Vec<String>,
-    /// Whose votes and results are void because of a revocation after the backup's last run.
-    pub revoked_names: BTreeSet<String>,
+    /// Whether the backup may lack events of the audit stream, so that every account needs a binding.
+    pub has_audit_gap: bool,
 }
 
 impl Backup {
@@ -36,7 +37,7 @@ impl Backup {
     /// The contents of the newest `lands_to_read` lands are read from `target`, and replaced if they are
     /// damaged. An older content counts as sound if `target` lists it.
     ///
-    /// The restore heeds the later purges and revocations of which `target` or `second_store` has a record.
+    /// The restore heeds the later purges of which `target` or `second_store` has a record.
     pub async fn restore(
         &self,
         target: &BlobStore,
@@ -50,7 +51,8 @@ impl Backup {
         let drafts = (last_event > 0).then_some(DraftsEnd { last_event, week });
         self.restore_tombstones(target, second_store, history).await?;
         let mut admin_records = index.admin.read(&self.store).await?;
-        admin_records.extend(index.names.clone().map(|it| index.admin.record_of_names(it)));
+        let has_audit_gap = !index.has_whole_audit_stream();
+        admin_records.extend(has_audit_gap.then(audit_gap));
         announce_admin_records(history, admin_records.len())?;
         let mut history = HistoryWriter::begin(history, tip, index.release_event_count(), drafts)?;
         let progress = ProgressCounter::new(tip.seq.0, on_progress);
@@ -85,9 +87,6 @@ impl Backup {
             entries.iter().try_for_each(|entry| history.append_event(entry))?;
             entries.iter().for_each(|entry| purged_heads.follow_release(entry));
         }
-        let stores = Vec::from_iter([target].into_iter().chain(second_store));
-        let (revocations, mut revoked_names) =
-            (LateRevocations::read(self, &stores, &admin_records).await?, BTreeSet::new());
         let (mut after, voided) = (0, voided::read(&self.store, &index.voided_lists).await?);
         let mut staged = StagedList::new();
         for segment in &index.drafts.segments {
@@ -98,9 +97,6 @@ impl Backup {
             for mut entry in entries {
                 if voided::hashes_of(&entry.event).iter().any(|hash| voided.contains(hash)) {
                     entry.is_void = Some(true);
-                } else if revocations.void(&entry) {
-                    entry.is_void = Some(true);
-                    revoked_names.insert(entry.event.actor.name.clone());
                 }
                 history.append_event(&entry)?;
             }
@@ -118,7 +114,7 @@ impl Backup {
         let receipt = restore_receipt(tip.id, index.release_event_count(), last_event);
         put_staged_list(target, &receipt, week, &staged).await?;
         target.put_named(&receipt, Default::default()).await?;
-        Ok(Restored { unread_through, purged_at_heads: purged_heads.names(), revoked_names })
+        Ok(Restored { unread_through, purged_at_heads: purged_heads.names(), has_audit_gap })
     }
 
     async fn restore_contents(
@@ -144,6 +140,12 @@ impl Backup {
         }
         Ok(())
     }
+}
+
+/// The gap is an event of the new stream, so that each later backup and restore knows of it too.
+fn audit_gap() -> AdminRecord {
+    let time = Timestamp(UNIX_EPOCH.elapsed().map_or(0, |time| time.as_secs() as i64));
+    AdminRecord::Audit(AuditEntry { time, by: "restore".into(), kind: AuditKind::AuditGap })
 }
 
 /// Adds the objects of these files of drafts, which `target` holds, to `list`.

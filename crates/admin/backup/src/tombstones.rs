@@ -42,18 +42,18 @@ impl Backup {
     /// Call this only once the backup is known to hold this cluster's history. Another history may need the objects.
     pub(crate) async fn record_purges(
         &self,
-        client: &Client,
-        count: u64,
+        trunk: TrunkId,
+        current: &Tombstones,
     ) -> Result<Option<trunkline_store::Error>, BackupError> {
-        let (own, current) = (self.tombstones().await?, tombstones_of(client, count).await?);
+        let own = self.tombstones().await?;
         if !current.includes(&own) {
             return Err(BackupError::OtherPurges);
         }
-        let writer = format!("{FOLDER}/{WRITER_PREFIX}{}", client.trunk());
+        let writer = format!("{FOLDER}/{WRITER_PREFIX}{trunk}");
         if self.store.get_named(&writer).await?.is_none() {
             self.store.put_named(&writer, Default::default()).await?;
         }
-        for (stored, completed) in own.iter().zip(own.completed_from(&current).iter()) {
+        for (stored, completed) in own.iter().zip(own.completed_from(current).iter()) {
             if stored != completed {
                 self.store.put_tombstone(FOLDER, completed).await?;
             }
@@ -62,12 +62,12 @@ impl Backup {
         // Its old key may go only if the waiver gives it a new one.
         let before_rekeying = current.iter().filter(|record| !record.rekeys()).cloned().collect();
         let mut refusal = None;
-        for tombstones in [&own.union(&before_rekeying), &current] {
+        for tombstones in [&own.union(&before_rekeying), current] {
             self.store.put_tombstones(FOLDER, tombstones).await?;
             refusal = self.store.delete_purged(tombstones).await.err();
         }
         match refusal {
-            Some(refusal) => unless_harmless(refusal, &self.store, &current).await,
+            Some(refusal) => unless_harmless(refusal, &self.store, current).await,
             None => Ok(None),
         }
     }
@@ -75,11 +75,6 @@ impl Backup {
     /// Tells a restore whether to keep the purges of another trunk of its blob store.
     pub fn decide_purges_of(&mut self, trunk: TrunkId, keep: bool) {
         self.keeps_purges_of.insert(trunk, keep);
-    }
-
-    /// Tells a restore what a trunk has purged. That counts as a record in the blob store does.
-    pub fn report_purges_of(&mut self, trunk: TrunkId, purged: Tombstones) {
-        self.reported_purges.push((trunk, purged));
     }
 
     /// Keeps a restore from giving chunks new keys, which the blob store's cluster would not know.
@@ -104,13 +99,6 @@ impl Backup {
             for &trunk in &heeded {
                 let stored = claims::tombstones_of(store, trunk).await?;
                 all = all.union(&stored).completed_from(&stored);
-            }
-        }
-        for (trunk, reported) in &self.reported_purges {
-            if heeded.contains(trunk) {
-                all = all.union(reported).completed_from(reported);
-            } else if !self.keeps_purges_of.contains_key(trunk) {
-                undecided.push((*trunk, reported.clone()));
             }
         }
         // Of two records for one content the earlier stays, and only a heeded one has kept the right chunks.
@@ -221,7 +209,7 @@ async fn holds_any(store: &BlobStore, purged: &Tombstones) -> Result<bool, Backu
 }
 
 /// At least `count` of the cluster's tombstones. A cache hears of a purge or a waiver a little later.
-async fn tombstones_of(client: &Client, count: u64) -> Result<Tombstones, Error> {
+pub(crate) async fn tombstones_of(client: &Client, count: u64) -> Result<Tombstones, Error> {
     for _ in 0..LAG_PAUSES_MAX {
         let known = client.tombstones().await?;
         if known.len() as u64 >= count {

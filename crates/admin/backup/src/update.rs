@@ -2,6 +2,10 @@
 //!
 //! The index is saved once, when every feed has been copied up to that position. Nothing tells where the
 //! feeds stood at any earlier position, so an index that was saved on the way would mix two moments.
+//!
+//! A run erases what has been purged, and records its place in the log, before it copies any content. So
+//! each later purge waits for the place. A purge during the run makes the run start again, because
+//! an overlapping run may have confirmed that purge while this one was still writing the content.
 
 use std::collections::HashSet;
 use std::time::Duration;
@@ -9,7 +13,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use trunkline_client::Client;
 use trunkline_model::{DraftEvent, DraftEventKind, ReleaseEvent, Seq};
-use trunkline_protocol::{ErrorCode, NameSummary};
+use trunkline_protocol::{BackupReport, ErrorCode, VersionRange};
 use trunkline_state::oldest_live_week;
 
 use crate::chain::{self, ChainEnd};
@@ -17,17 +21,26 @@ use crate::contents::{ObjectSource, StoreArea};
 use crate::copy::copy;
 use crate::drafts::{self, DraftSegment, DraftsEnd};
 use crate::lost_files::LostFile;
-use crate::moment::{Moment, client_for_records};
+use crate::moment::Moment;
 use crate::named_files::{self, BranchNames, NamedFile, is_live};
 use crate::releases::{self, ReleaseSegment};
 use crate::segments::{SEGMENT_FORMAT, Segment, write_file};
-use crate::standings::Standings;
-use crate::{Backup, BackupError, OnProgress, ProgressCounter, index};
+use crate::tombstones::tombstones_of;
+use crate::{Backup, BackupError, OnProgress, ProgressCounter};
 
 /// How long an update asks for a content that an earlier one has found to be lost.
 const RETRY_LOST_FOR: Duration = Duration::from_secs(3);
 
+/// What the operator has said about the place of a backup.
+pub struct Destination<'a> {
+    /// Where the backup is, for administrators. It goes into the log, so it must hold no secret.
+    pub location: &'a str,
+    /// Whether the backup may belong to another trunk, which then loses it.
+    pub take_over: bool,
+}
+
 /// What an update has done. It saves everything even if it can delete nothing.
+#[derive(Default)]
 pub struct Updated {
     /// How many objects it has copied.
     pub objects: u64,
@@ -35,6 +48,8 @@ pub struct Updated {
     pub purged_stay: Option<trunkline_store::Error>,
     /// Why the contents of expired drafts could not be deleted, if they could not.
     pub expired_stay: Option<trunkline_store::Error>,
+    /// How many tombstones the log had when the last attempt began.
+    tombstone_count: u64,
 }
 
 /// What the steps of one update share.
@@ -43,7 +58,6 @@ struct Run<'a> {
     /// Contents are checked by their hashes, so a node of any version may serve them.
     content_client: &'a Client,
     branches: BranchNames,
-    standings: Standings,
     progress: ProgressCounter<'a>,
 }
 
@@ -51,37 +65,40 @@ impl Backup {
     /// Adds everything that was acknowledged before the call, and deletes the purged and the expired
     /// contents. The caller must then report [`Self::lost_files`].
     ///
-    /// Histories are compared by hash and not by trunk id, so a cluster that was restored from this
-    /// backup can go on with it.
+    /// The cluster must have all the history that the backup holds, also for a take-over.
     pub async fn update(
         &mut self,
         client: &Client,
+        destination: &Destination<'_>,
         on_progress: OnProgress<'_>,
     ) -> Result<Updated, BackupError> {
+        let mut updated = Updated::default();
         loop {
-            match self.update_once(client, on_progress).await {
-                // A content was purged while it was being copied.
-                Err(BackupError::Cluster(error))
-                    if error.code == ErrorCode::Purged
-                        && !self.store.erased().await.includes(&client.tombstones().await?) =>
-                {
-                    *self = Backup::open(self.store.clone()).await?
-                }
-                outcome => return outcome,
+            let outcome = self.update_once(client, destination, &mut updated, on_progress).await;
+            let may_have_missed_purge = match &outcome {
+                Err(BackupError::Cluster(error)) => error.code == ErrorCode::Purged,
+                outcome => outcome.is_ok(),
+            };
+            if !may_have_missed_purge
+                || client.log_position(None).await?.tombstone_count <= updated.tombstone_count
+            {
+                return outcome.map(|()| updated);
             }
+            *self = Backup::open(self.store.clone()).await?;
         }
     }
 
     async fn update_once(
         &mut self,
-        client: &Client,
+        content_client: &Client,
+        destination: &Destination<'_>,
+        updated: &mut Updated,
         on_progress: OnProgress<'_>,
-    ) -> Result<Updated, BackupError> {
-        let mut standings = Standings::after(self.draft_event_count());
-        let audit_events = self.index.admin.last_audit_event();
-        let Moment { position, voided_list, revocation_serials, names, hooks } =
-            Moment::read(client, &self.store, audit_events, &mut standings).await?;
-        let (content_client, client) = (client, &client_for_records(client, &position));
+    ) -> Result<(), BackupError> {
+        // An older regional cache would drop the fields that it does not know from the records that it relays.
+        let client = &content_client.requiring_version(VersionRange::SUPPORTED.newest);
+        let Moment { position, hooks } = Moment::read(client).await?;
+        self.claim(client.trunk(), destination.take_over).await?;
         let (head, start) = (Seq(position.feeds.trunk), self.index.tip());
         if start.seq > head || ChainEnd::of_cluster(client, start.seq).await? != start {
             return Err(BackupError::OtherHistory(start.seq));
@@ -90,67 +107,35 @@ impl Backup {
         self.check_same_releases(&release_events)?;
         let drafts_end = DraftsEnd { last_event: position.feeds.drafts, week: position.week };
         self.check_same_drafts(client, drafts_end).await?;
-        let purged_stay = self.record_purges(client, position.tombstone_count).await?;
+        let purged = tombstones_of(client, position.tombstone_count).await?;
+        updated.purged_stay = self.record_purges(client.trunk(), &purged).await?;
+        updated.tombstone_count = position.tombstone_count;
+        let erased = purged.iter().filter(|_| updated.purged_stay.is_none()).map(|it| it.content);
+        let place = self.place_at(destination.location);
+        client.log_position(Some(BackupReport { place, erased: erased.collect() })).await?;
 
-        if position.feature_level >= index::FORMAT_FEATURE_LEVEL {
-            self.index.format = index::FORMAT;
-        }
         self.index.drafts.week = position.week;
-        self.index.voided_lists.extend(voided_list.store(&self.store).await?);
-        self.index.last_revocation =
-            position.last_revocation.map(|serial| (client.trunk(), serial));
-        self.index.revocation_serials = revocation_serials;
-        self.index.names = names;
-        if self.index.saved_by.is_empty() {
-            self.index.saved_by = self.writers().await?;
-            self.index.saved_by.retain(|trunk| *trunk != client.trunk());
-        }
-        if !self.index.saved_by.contains(&client.trunk()) {
-            self.index.saved_by.push(client.trunk());
-        }
         let progress = ProgressCounter::new(head.0 - start.seq.0, on_progress);
-        let mut run =
-            Run { client, content_client, branches: BranchNames::default(), standings, progress };
+        let mut run = Run { client, content_client, branches: BranchNames::default(), progress };
         run.branches.follow(&release_events);
         self.retry_lost(&run).await?;
-        if head > start.seq
-            || drafts_end.last_event > self.draft_event_count()
-            || release_events.len() as u64 > self.index.release_event_count()
-        {
-            self.index.extended_by = Some(client.trunk());
-        }
         // The drafts come first, because their contents expire.
         self.add_drafts(&run, drafts_end).await?;
         self.add_lands(&run, head).await?;
         self.add_releases(&run, &release_events).await?;
         if let Some(hooks) = hooks {
-            let end = position.last_audit_event;
-            let may_be_trial =
-                self.index.saved_by.len() > 1 && self.index.extended_by != Some(client.trunk());
-            self.index.admin.add_audit(&self.store, client, end, may_be_trial).await?;
-            if self.index.admin.last_audit_event() > audit_events {
-                self.index.extended_by = Some(client.trunk());
-            }
-            // A cluster below feature level 6 has no summary, but this run has read its whole stream.
-            let whole = NameSummary {
-                explained_by: Some(end),
-                renames: Vec::new(),
-                doubted: None,
-                doubted_blocks: None,
-            };
-            let names = self.index.names.get_or_insert(whole);
-            // The events that were left for later concern no person.
-            names.explained_by = names.explained_by.and(Some(self.index.admin.last_audit_event()));
-            self.index.admin.set_hooks(&self.store, hooks, self.index.format).await?;
+            self.index.admin.update(&self.store, client, position.last_audit_event, hooks).await?;
         }
-        self.index.advance_generation(position.last_audit_event);
+        self.index.finish_run(position.last_audit_event);
         self.index.save(&self.store).await?;
+        self.check_is_still_of(client.trunk()).await?;
         // An index that is further has a week at least as late, so none needs what had expired by this one.
-        let expired_stay = match self.draft_event_count() {
+        updated.expired_stay = match self.draft_event_count() {
             0 => None,
             _ => self.store.delete_staged_before(oldest_live_week(position.week)).await.err(),
         };
-        Ok(Updated { objects: run.progress.objects_done(), purged_stay, expired_stay })
+        updated.objects += run.progress.objects_done();
+        Ok(())
     }
 
     async fn retry_lost(&mut self, run: &Run<'_>) -> Result<(), BackupError> {
@@ -195,8 +180,7 @@ impl Backup {
 
     async fn add_drafts(&mut self, run: &Run<'_>, end: DraftsEnd) -> Result<(), BackupError> {
         loop {
-            let mut entries = drafts::next_batch(run.client, self.draft_event_count(), end).await?;
-            run.standings.add_to(run.client, &mut entries).await?;
+            let entries = drafts::next_batch(run.client, self.draft_event_count(), end).await?;
             let Some(last) = entries.last() else { return Ok(()) };
             self.add_contents(run, &named_files::of_drafts(&entries, self.index.drafts.week))
                 .await?;

@@ -3,16 +3,14 @@
 use std::fs;
 use std::io::{BufWriter, Write};
 use std::path::Path;
-use std::time::Duration;
 
 use trunkline_backup::{Backup, BackupError, OnProgress, Restored};
-use trunkline_model::{Tombstones, TrunkId};
 use trunkline_store::ownership::claims;
 use trunkline_store::{BlobStore, Config};
 
 use crate::error::{ClusterError, Result};
 use crate::folder::{ClusterFolder, FolderLock, RestoredHistory};
-use crate::store_file::{local_store, read_mounted_store, read_store, read_used_second_store};
+use crate::store_file::{local_store, read_store};
 
 /// Opens the backup in a folder, or in the blob store that a TOML file describes.
 pub async fn open_backup(location: &Path) -> Result<Backup> {
@@ -23,8 +21,9 @@ pub async fn open_backup(location: &Path) -> Result<Backup> {
     }
 }
 
-/// Like [`open_backup`], but starts a new backup in an empty location.
-pub async fn open_or_create_backup(location: &Path) -> Result<Backup> {
+/// Like [`open_backup`], but starts a new backup in an empty location. It also gives the location in a
+/// form without secrets, which is the same however the operator has spelt it.
+pub async fn open_or_create_backup(location: &Path) -> Result<(Backup, String)> {
     let config = locate(location)?;
     // An interrupted first backup leaves the store's own folders: `drafts`, and two-digit names.
     // It can also leave the index under its temporary name, which ends in `#` and a number.
@@ -49,7 +48,13 @@ pub async fn open_or_create_backup(location: &Path) -> Result<Backup> {
             location.display()
         )));
     }
-    Ok(Backup::open_or_create(store).await?)
+    let backup = Backup::open_or_create(store).await?;
+    let name = match config {
+        Config::Folder(folder) => fs::canonicalize(folder)?.display().to_string(),
+        // An endpoint's URL may hold a password, and one bucket may have several.
+        Config::S3(config) => format!("s3://{}", config.bucket),
+    };
+    Ok((backup, name))
 }
 
 /// Either copy of the index may be lost. Other folders have a subfolder `index` too, but not the
@@ -113,24 +118,6 @@ pub async fn restore(
     drop(writer);
     restored.finish(history)?;
     Ok(outcome)
-}
-
-/// The purges of the cluster in this folder, from each of its blob stores that answers within `wait`.
-pub async fn purges_in_stores_of(folder: &Path, wait: Duration) -> Vec<(TrunkId, Tombstones)> {
-    let file = folder.join("cluster.toml");
-    let Some(trunk) = crate::trunk_described_by(&file) else { return Vec::new() };
-    let read = async |config: Option<Config>| {
-        let store = connect(&config?).ok()?;
-        Some((
-            trunk,
-            tokio::time::timeout(wait, claims::tombstones_of(&store, trunk)).await.ok()?.ok()?,
-        ))
-    };
-    let (first, second) = tokio::join!(
-        read(read_mounted_store(&file).ok()),
-        read(read_used_second_store(&file).ok().flatten())
-    );
-    first.into_iter().chain(second).collect()
 }
 
 fn connect(config: &Config) -> Result<BlobStore> {

@@ -30,7 +30,7 @@ mod store_file;
 mod survey;
 mod used_store;
 
-pub use backups::{open_backup, open_or_create_backup, purges_in_stores_of, restore};
+pub use backups::{open_backup, open_or_create_backup, restore};
 pub use bootstrap::{bootstrap, needs_bootstrap};
 pub use change::{ClusterChange, NewNode};
 pub use data_loss::{DataLossPlan, GivenUpReplica};

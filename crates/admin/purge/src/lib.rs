@@ -17,8 +17,8 @@ use trunkline_model::{
     Tombstone, Tombstones, TrunkId, pack_content,
 };
 use trunkline_protocol::{
-    AdminReply, AdminRequest, Error, ErrorCode, Freshness, HistoryPosition, NewPurge, PurgeRequest,
-    PurgeStatus, Result, WrittenFile, WrittenFiles,
+    AdminReply, AdminRequest, BackupPlace, Error, ErrorCode, Freshness, HistoryPosition, NewPurge,
+    PlaceId, PurgeRequest, PurgeStatus, Result, WrittenFile, WrittenFiles,
 };
 
 const READS_AT_ONCE: usize = 32;
@@ -32,6 +32,30 @@ pub async fn status(client: &Client) -> Result<Vec<PurgeStatus>> {
         AdminReply::Purges(purges) => Ok(purges),
         _ => Err(unexpected_reply()),
     }
+}
+
+/// The places of the trunk's backups.
+pub async fn backup_places(client: &Client) -> Result<Vec<BackupPlace>> {
+    let client = client.requiring_version(PlaceId::PROTOCOL_VERSION);
+    match ask(&client, PurgeRequest::ListBackups).await? {
+        AdminReply::BackupPlaces(places) => Ok(places),
+        _ => Err(unexpected_reply()),
+    }
+}
+
+/// Lets purges stop waiting for these places. It forgets none if one is unknown.
+pub async fn forget_backups(client: &Client, ids: &[PlaceId]) -> Result<()> {
+    let known = backup_places(client).await?;
+    if let Some(id) = ids.iter().find(|id| known.iter().all(|place| place.id != **id)) {
+        return Err(Error::not_found(format!(
+            "no backup has the id {id}; name one that `trunkline purge status` waits for"
+        )));
+    }
+    let client = client.requiring_version(PlaceId::PROTOCOL_VERSION);
+    for id in ids {
+        ask(&client, PurgeRequest::ForgetBackup(*id)).await?;
+    }
+    Ok(())
 }
 
 /// Lets purges erase objects that only this other trunk could still need.

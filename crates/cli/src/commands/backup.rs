@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
 use serde_json::json;
-use trunkline_backup::Updated;
+use trunkline_backup::{Destination, Updated};
 
 use crate::backup::{note_lost_files, progress_bar};
 use crate::context::Context;
@@ -13,18 +13,26 @@ use crate::render::count;
 /// A later run with the same destination adds only what is new. An interrupted run leaves the
 /// backup as the last whole run left it. A token with the role `read` is enough for
 /// everything but the audit stream and the hooks, which need an admin token.
+///
+/// The destination belongs to one trunk, and each of that trunk's purges waits for its next run.
 #[derive(clap::Args)]
 pub struct Args {
     /// A folder, or a TOML file with a `[store.s3]` table that names a bucket
     dest: PathBuf,
+    /// Continue the backup of the trunk that this cluster has replaced, after a restore or a loss of data
+    ///
+    /// That trunk can then no longer back up to the destination. Give the flag once, and not in a scheduled job.
+    #[arg(long)]
+    take_over: bool,
 }
 
 pub async fn run(context: &Context, args: Args) -> Result {
     let client = context.client()?;
-    let mut backup = trunkline_cluster::open_or_create_backup(&args.dest).await?;
+    let (mut backup, location) = trunkline_cluster::open_or_create_backup(&args.dest).await?;
+    let destination = Destination { location: &location, take_over: args.take_over };
     let (before, events_before) = (backup.seq(), backup.draft_event_count());
-    let Updated { objects, purged_stay, expired_stay } =
-        backup.update(&client, &progress_bar(&context.ui, "Backing up")).await?;
+    let Updated { objects, purged_stay, expired_stay, .. } =
+        backup.update(&client, &destination, &progress_bar(&context.ui, "Backing up")).await?;
     if let Some(cause) = expired_stay {
         context.ui.note(format_args!(
             "The contents of expired drafts stay in the backup for now: {cause}"

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use serde_json::{Value, json};
 use trunkline_client::Client;
 use trunkline_model::{RevisionName, TrunkId};
-use trunkline_protocol::{PurgeStatus, WrittenFile};
+use trunkline_protocol::{BackupPlace, PlaceId, PurgeStatus, WrittenFile};
 
 use crate::context::Context;
 use crate::error::Result;
@@ -15,8 +15,7 @@ use crate::working_copy::locate;
 /// The text names this many files of each kind. JSON has all.
 const LISTED_FILES_MAX: usize = 20;
 
-const OTHER_COPIES: &str = "Node caches erase a content at their next contact, and backups at their \
-                            next run. Working copies and Git clones keep what they have.";
+const OTHER_COPIES: &str = "Node caches erase a content at their next contact. Working copies and Git clones keep what they have.";
 
 /// Erase a leaked secret from every server, for good
 ///
@@ -46,7 +45,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Show which servers have yet to erase each purged content
+    /// Show which servers and backups have yet to erase each purged content
     Status,
     /// Stop waiting for a cluster that once used the same blob store, and is gone for good
     ///
@@ -56,6 +55,15 @@ enum Action {
     ForgetTrunk {
         /// The id that `trunkline purge status` shows
         id: TrunkId,
+    },
+    /// Stop waiting for a backup that you have destroyed
+    ///
+    /// A purge is done only once `backup` has run for each of its destinations. If a forgotten backup
+    /// still exists, its restore can bring purged contents back. Its next run records it again.
+    ForgetBackup {
+        /// The ids that `trunkline purge status` shows
+        #[arg(required = true, value_name = "ID")]
+        ids: Vec<PlaceId>,
     },
 }
 
@@ -68,8 +76,16 @@ pub async fn run(context: &Context, Args { action, path, at, local, reason }: Ar
             format_args!("Purges and garbage collection no longer wait for the trunk {id}."),
         );
     }
+    if let Some(Action::ForgetBackup { ids }) = action {
+        trunkline_purge::forget_backups(&client, &ids).await?;
+        let ids = Vec::from_iter(ids.iter().map(PlaceId::to_string));
+        return ui.result(
+            &json!({"backups": ids}),
+            format_args!("Purges no longer wait for the backup {}.", ids.join(", ")),
+        );
+    }
     let (None, Some(path), Some(reason)) = (action, path, reason) else {
-        return status(context, trunkline_purge::status(&client).await?);
+        return status(context, &client).await;
     };
     let (path, reason) = (locate(&path)?, reason.trim());
     let spinner = ui.progress("Searching the history", None);
@@ -89,7 +105,7 @@ pub async fn run(context: &Context, Args { action, path, at, local, reason }: Ar
     drop(spinner);
     let content = purge.file.content;
     let mut text = format!(
-        "Purged the content {content}. `trunkline purge status` shows when every server has erased it.\n"
+        "Purged the content {content}. `trunkline purge status` shows when every server and backup has erased it.\n"
     );
     let heading = "These other versions of the file stay, and may hold the same secret:";
     let versions = describe(&client, heading, &purge.other_versions, &mut text).await?;
@@ -132,7 +148,8 @@ async fn describe(
     Ok(described)
 }
 
-fn status(context: &Context, purges: Vec<PurgeStatus>) -> Result {
+async fn status(context: &Context, client: &Client) -> Result {
+    let purges = trunkline_purge::status(client).await?;
     let row = |purge: &PurgeStatus| {
         let progress = match purge.done {
             true => "done".into(),
@@ -160,5 +177,19 @@ fn status(context: &Context, purges: Vec<PurgeStatus>) -> Result {
             harmless(trunk)
         );
     }
-    context.ui.result(&json!({"purges": purges}), text)
+    let mut answer = json!({"purges": purges});
+    if awaited.iter().any(|name| name.starts_with(PlaceId::PREFIX)) {
+        let mut places = trunkline_purge::backup_places(client).await?;
+        places.retain(|place| awaited.contains(&format!("{}{}", PlaceId::PREFIX, place.id)));
+        for BackupPlace { id, location } in &places {
+            text += &format!(
+                "\nRun `trunkline backup` to {}. If you have destroyed that backup, run `trunkline purge \
+                 forget-backup {id}`.",
+                harmless(location)
+            );
+        }
+        let describe = |it: &BackupPlace| json!({"id": it.id.to_string(), "location": it.location});
+        answer["backups"] = places.iter().map(describe).collect();
+    }
+    context.ui.result(&answer, text)
 }

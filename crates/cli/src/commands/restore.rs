@@ -1,33 +1,27 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use serde_json::json;
-use tokio::time::timeout;
 use trunkline_backup::{Backup, BackupError, Restored};
 use trunkline_cluster::{
     ClusterError, StoreCheck, check_is_current_store, claimants_of, discard_restored_history,
-    is_of_a_cluster, label_emptied_stores, open_backup, purges_in_stores_of, read_mounted_store,
-    read_used_second_store, restore, trunk_described_by,
+    is_of_a_cluster, label_emptied_stores, open_backup, read_mounted_store, read_used_second_store,
+    restore, trunk_described_by,
 };
-use trunkline_model::{Tombstones, TrunkId};
+use trunkline_model::TrunkId;
 
 use crate::backup::{note_lost_files, progress_bar};
 use crate::context::Context;
 use crate::error::{CommandError, Result};
-use crate::settings::default_cluster_dir;
 
 /// A failure that calls for a restore is likeliest to have damaged the contents that were stored last.
 const RECENT_LANDS: u64 = 100_000;
 
-/// The old cluster is usually gone, so a restore waits only this long for its nodes or its blob stores.
-const OLD_CLUSTER_WAIT: Duration = Duration::from_secs(3);
-
 /// Create a new cluster from a backup
 ///
 /// Afterwards, `trunkline up --dir D` runs the cluster on this machine, or `trunkline init FILE
-/// --dir D` prepares it for several machines. Trunk numbers, change ids, drafts and their reviews
-/// are preserved.
+/// --dir D` prepares it for several machines. Trunk numbers, change ids, drafts and their blocks
+/// are preserved. Open drafts must be approved and tested again.
 ///
 /// The restored cluster has a new identity and new keys. It refuses old tokens, working copies and
 /// caches, because they may know changes that the backup lacks.
@@ -41,10 +35,10 @@ pub struct Args {
     /// A TOML file whose `[store]` table names the new cluster's blob store [default: D/blobs]
     #[arg(long, value_name = "FILE")]
     store: Option<PathBuf>,
-    /// Keep the purges and revocations of this trunk, which has used the blob store but has not written the backup
+    /// Keep the purges of this trunk, which has used the blob store but has not written the backup
     #[arg(long, value_name = "ID")]
     keep_purges_of: Vec<TrunkId>,
-    /// Restore the files that only this trunk has purged, such as in a trial, and ignore its revocations
+    /// Restore the files that only this trunk has purged, such as in a trial
     #[arg(long, value_name = "ID")]
     ignore_purges_of: Vec<TrunkId>,
     /// The cluster that `--store` describes is gone for good, so no replica needs to confirm its blob store
@@ -72,10 +66,6 @@ pub async fn run(context: &Context, args: Args) -> Result {
     }
     if is_repair {
         backup.use_for_repair();
-    } else {
-        for (trunk, purged) in purges_of_configured_cluster(context).await {
-            backup.report_purges_of(trunk, purged);
-        }
     }
     let lands_to_read = if is_repair { u64::MAX } else { RECENT_LANDS };
     let attempt = async |backup: &Backup| {
@@ -100,7 +90,7 @@ pub async fn run(context: &Context, args: Args) -> Result {
         outcome = Ok(attempt(&backup).await?);
         discard_restored_history(&dir)?;
     }
-    let Restored { unread_through, purged_at_heads, revoked_names } = outcome?;
+    let Restored { unread_through, purged_at_heads, has_audit_gap } = outcome?;
     // The volume may have gone meanwhile.
     let store_check = check_store().await?;
     if let Some(file) = &cluster_file {
@@ -134,16 +124,15 @@ pub async fn run(context: &Context, args: Args) -> Result {
     note_lost_files(&context.ui, &backup);
     if !is_only_a_repair {
         context.ui.note(
-            "The backup knows no purge that came after its last run, and no such revocation. Unless \
-             the blob store had a record of them, repeat them in a restored cluster before you hand \
-             out tokens. Revoke by name there, because the old serials mean nothing to it.",
+            "The approvals and passed checks of open drafts lapse in a restored cluster. Before you hand \
+             out tokens there, repeat each purge that was not yet done.",
         );
     }
-    for name in revoked_names.iter().filter(|_| !is_only_a_repair) {
-        context.ui.note(format_args!(
-            "A token that may belong to {name} was revoked after the backup's last run, so the \
-             approvals and passed checks of that name are void on every restored draft that has not landed."
-        ));
+    if has_audit_gap && !is_only_a_repair {
+        context.ui.note(
+            "The backup may lack a part of the audit stream, which only a run with an admin token saves. \
+             In a restored cluster, each person needs `trunkline token bind` before they can sign in.",
+        );
     }
     for file in &purged_at_heads {
         context.ui.note(format_args!(
@@ -193,22 +182,4 @@ pub async fn run(context: &Context, args: Args) -> Result {
         return Err(CommandError::failed(problem).with_details(Vec::new(), result).hint(hint));
     }
     context.ui.result(&result, format_args!("Restored everything up to {seq}. {next_step}"))
-}
-
-/// The purges that the nodes or the blob stores of the cluster in the settings can still report.
-///
-/// A restore must work when only the backup is left, so no failure here is an error.
-async fn purges_of_configured_cluster(context: &Context) -> Vec<(TrunkId, Tombstones)> {
-    let Ok(settings) = context.settings() else { return Vec::new() };
-    let folder = settings.config_dir.clone().unwrap_or_else(default_cluster_dir);
-    let from_nodes = async {
-        let client = context.client().ok()?;
-        client.tombstones().await.ok().map(|purged| (client.trunk(), purged))
-    };
-    let (mut reports, answer) = tokio::join!(
-        purges_in_stores_of(&folder, OLD_CLUSTER_WAIT),
-        timeout(OLD_CLUSTER_WAIT, from_nodes)
-    );
-    reports.extend(answer.ok().flatten());
-    reports
 }

@@ -92,8 +92,9 @@ enum Action {
     List,
     /// Revoke every token with a given name, or one token
     ///
-    /// The tokens cannot land from that moment on. The command returns once no node
-    /// can serve their reads. That takes 5 seconds, or about a minute more if a node is down or cut off.
+    /// The tokens cannot land from that moment on. The command exits with 0 once every replica and regional
+    /// cache has confirmed, which takes 5 seconds. If one is down or cut off, the command names it after about
+    /// a minute and exits with 75. Run it again once that node is back, or stop and retire the node.
     /// Only an offline token goes on working in a cut-off region, until it expires. A token that is created later with the same name is valid.
     Revoke {
         /// The name that the tokens were created with, or `CREATOR/NAME` as reviews and `audit` show it
@@ -104,7 +105,7 @@ enum Action {
         /// `token list`, `audit` and the nodes' access logs show serial numbers.
         #[arg(long, value_name = "S", conflicts_with = "name")]
         serial: Option<u64>,
-        /// Return while some nodes may still serve reads, and name those that have not confirmed the revocation
+        /// Only record the revocation, and exit with 0 although some nodes may still serve reads
         #[arg(long)]
         no_wait: bool,
     },
@@ -156,9 +157,7 @@ pub async fn run(context: &Context, args: Args) -> Result {
             let retry_id = Some(trunkline_protocol::new_retry_id());
             let reply = client.admin(AdminRequest::BindName { name, subject, retry_id }).await?;
             // A binding that takes a name away revokes that name's tokens.
-            if matches!(reply, AdminReply::UninformedNodes { .. }) {
-                wait_for_nodes(context, &client, reply, false).await;
-            }
+            wait_for_nodes(context, &client, reply, false).await?;
             context.ui.result(&answer, text)
         }
         Action::Print => {
@@ -170,7 +169,7 @@ pub async fn run(context: &Context, args: Args) -> Result {
             let reply = client
                 .admin(AdminRequest::RevokeSerial(serial, Some(trunkline_protocol::new_retry_id())))
                 .await?;
-            wait_for_nodes(context, &client, reply, no_wait).await;
+            wait_for_nodes(context, &client, reply, no_wait).await?;
             let text = format!("Revoked the token with the serial number {serial}.");
             context.ui.result(&json!({"serial": serial}), text)
         }
@@ -194,7 +193,7 @@ async fn revoke(context: &Context, client: &Client, name: &str, no_wait: bool) -
             retry_id: Some(trunkline_protocol::new_retry_id()),
         })
         .await?;
-    wait_for_nodes(context, client, reply, no_wait).await;
+    wait_for_nodes(context, client, reply, no_wait).await?;
     let names_of = |TokenInfo { grant, issuer, .. }: &TokenInfo| {
         BTreeSet::from([grant.name.clone(), grant.actor(issuer.as_ref()).name])
     };
@@ -216,49 +215,49 @@ async fn revoke(context: &Context, client: &Client, name: &str, no_wait: bool) -
     context.ui.result(&answer, text)
 }
 
-/// Waits until no node can serve the revoked tokens.
-async fn wait_for_nodes(context: &Context, client: &Client, reply: AdminReply, no_wait: bool) {
-    wait_for_confirmations(context, client, reply, no_wait).await;
-    if !no_wait {
-        sleep(DOWNSTREAM_DELAY).await;
-    }
-}
-
-/// Waits until every replica and regional cache has confirmed a revocation, or must have stopped serving
-/// for lack of news.
-async fn wait_for_confirmations(
+/// Waits until every replica and regional cache has confirmed the revocation, if the reply is about one.
+///
+/// A node that is cut off usually stops serving when its lease ends. But it may renew that lease from an
+/// older copy of the blob store, so only its confirmation counts.
+async fn wait_for_nodes(
     context: &Context,
     client: &Client,
     reply: AdminReply,
     no_wait: bool,
-) {
-    let AdminReply::UninformedNodes { version, names } = reply else {
-        return context.ui.note(
-            "Warning: until the cluster's upgrade is complete, a node that is cut off can serve the \
-             tokens for some minutes more.",
-        );
-    };
-    if names.is_empty() {
-        return;
+) -> Result {
+    let AdminReply::UninformedNodes { version, mut names } = reply else { return Ok(()) };
+    if !names.is_empty() {
+        context.ui.note(format_args!(
+            "These nodes have not confirmed the revocation yet, and may still serve reads: {}.",
+            harmless(&names.join(", "))
+        ));
     }
-    context.ui.note(format_args!(
-        "These nodes have not confirmed the revocation, and may serve reads for {} s more: {}. If a \
-         cache is gone for good, revoke its name too.",
-        Revocations::LEASE.as_secs(),
-        harmless(&names.join(", "))
-    ));
+    if no_wait {
+        return Ok(());
+    }
     let all_confirmed = async {
-        loop {
-            // The request fails if the caller has revoked their own token. Only time helps then.
+        while !names.is_empty() {
+            // The request fails if the caller has revoked their own token.
             match client.admin(AdminRequest::ListUninformedNodes { version }).await {
-                Ok(AdminReply::UninformedNodes { names, .. }) if names.is_empty() => return,
+                Ok(AdminReply::UninformedNodes { names: left, .. }) => names = left,
                 _ => sleep(Duration::from_secs(1)).await,
             }
         }
     };
-    if !no_wait {
-        timeout(Revocations::LEASE + LEASE_MARGIN, all_confirmed).await.ok();
+    if timeout(Revocations::LEASE + LEASE_MARGIN, all_confirmed).await.is_err() {
+        let problem = "the revocation is recorded, but these nodes have not confirmed it, and may still \
+                       serve reads with the tokens";
+        let lines = names.iter().map(|name| harmless(name).into_owned()).collect();
+        return Err(CommandError::failed(problem)
+            .with_details(lines, json!({"unconfirmed": names}))
+            .retryable()
+            .hint(
+                "run the command again once they are back; to retire a node, stop it, and remove it \
+                 from the cluster or revoke a cache's name",
+            ));
     }
+    sleep(DOWNSTREAM_DELAY).await;
+    Ok(())
 }
 
 async fn listed_tokens(client: &Client) -> Result<Vec<TokenInfo>> {

@@ -308,6 +308,25 @@ fn a_revocation_returns_only_once_every_node_refuses_the_token() {
 }
 
 #[test]
+fn a_revocation_that_a_node_has_not_confirmed_exits_with_75_and_names_the_node() {
+    let cluster = Cluster::with("--replicas 1 --caches 2");
+    cluster.stop("cache-2", Signal::KILL);
+    let revoke = |whom: &str| {
+        cluster.run(&format!("token revoke {whom} --json --url {}", cluster.node("replica-1").url))
+    };
+    let (_, serial) = cluster.created_token("--name bob --role read");
+    std::thread::scope(|scope| {
+        for whom in ["ada".into(), format!("--serial {serial}")] {
+            scope.spawn(move || {
+                assert_eq!(revoke(&whom).error_json(75)["unconfirmed"], json!(["cache:cache-2"]))
+            });
+        }
+    });
+    revoke("cache:cache-2").ok();
+    revoke("ada").ok();
+}
+
+#[test]
 fn a_revocation_outlasts_a_restart_of_everything_and_the_loss_of_every_disk() {
     let cluster = Cluster::with("--caches 1");
     let nodes = [cluster.names("replica"), cluster.names("cache")].concat();

@@ -96,7 +96,9 @@ fn only_an_administrators_backup_holds_the_stream_and_a_restored_cluster_continu
     assert_eq!(after[..8], before);
     let founding = Vec::from_iter(after[8..].iter().map(|event| &event["name"]));
     assert_eq!(founding, ["admin", "cache:cache-1", "git:git-1", "search:search-1", "web"]);
-    cluster.shell("trunkline tag delete v1; trunkline backup safe; ls safe/audit/14-*").ok();
+    cluster
+        .shell("trunkline tag delete v1; trunkline backup safe --take-over; ls safe/audit/14-*")
+        .ok();
 
     cluster.shell("rm safe/audit/8-*").ok();
     let refusal = cluster.run("restore safe --dir other").to_string();
@@ -160,24 +162,13 @@ fn a_node_that_was_added_to_a_stopped_cluster_gets_its_event_once_the_cluster_ru
 }
 
 #[test]
-fn a_backup_by_a_trial_of_a_restore_does_not_stop_those_of_the_original() {
-    let cluster = Cluster::small();
-    cluster.run("backup backup").ok();
-    let trial = crate::purge::sharing::restore_beside(&cluster);
-    trial.run("cluster status --dir cluster").ok();
-    trial.run(&format!("backup {}", cluster.path("backup").display())).ok();
-    cluster.land("Later", &[("a", "a")]);
-    cluster.shell("trunkline tag create v1 --at 1; trunkline backup backup").ok();
-}
-
-#[test]
 fn a_restored_cluster_that_has_saved_a_land_also_saves_the_events_of_its_first_tokens() {
     let cluster = Cluster::small();
     cluster.run("backup backup").ok();
     let cluster = crate::backups::destroy_and_restore(cluster, "backup");
     cluster.land("Later", &[("a", "a")]);
     let before = cluster.audit_events("");
-    cluster.run("backup backup").ok();
+    cluster.run("backup backup --take-over").ok();
     let second = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
     let saved = second();
     wait_until("the next cluster's first tokens get a later time", || second() > saved);

@@ -83,9 +83,9 @@ fn a_restore_names_the_purged_files_at_the_head_of_the_trunk_and_of_each_open_br
     cluster.shell("trunkline backup safe; trunkline branch close open").ok();
     cluster.land("Rest", &[("second", "clean")]);
     cluster.purge("first", 1);
-    cluster.wait_until_erased();
+    cluster.wait_until_servers_have_erased();
     let unaware = cluster.run("restore safe --dir unaware").to_string();
-    assert!(unaware.contains("knows no purge that came after its last run"), "{unaware}");
+    assert!(unaware.contains("repeat each purge that was not yet done"), "{unaware}");
 
     cluster.run("down --dir cluster").ok();
     cluster.write("store.toml", "[store]\nfolder = \"cluster/blobs\"\n");
@@ -143,7 +143,7 @@ fn what_an_update_erases_meanwhile_is_no_damage_to_a_check_or_a_restore() {
 }
 
 #[test]
-fn a_restore_heeds_the_later_purges_and_revocations_in_either_reused_store() {
+fn a_restore_heeds_the_later_purges_in_either_reused_store() {
     let cluster = Cluster::small();
     cluster.land("Leak", &[("key", "secret")]);
     let [ada, olga, _] = ["ada", "olga", "pat"].map(|name| Person::named(&cluster, name));
@@ -157,7 +157,7 @@ fn a_restore_heeds_the_later_purges_and_revocations_in_either_reused_store() {
     cluster.land("Clean", &[("key", "clean")]);
     cluster.shell("trunkline backup safe; trunkline token revoke olga").ok();
     cluster.purge("key", 1);
-    cluster.wait_until_erased();
+    cluster.wait_until_servers_have_erased();
     cluster.shell("trunkline down --dir cluster; cp -a cluster/blobs old").ok();
 
     cluster.write("second.toml", "[store]\nfolder = 'empty'\n[second_store]\nfolder = 'old'\n");
@@ -166,7 +166,7 @@ fn a_restore_heeds_the_later_purges_and_revocations_in_either_reused_store() {
         let cluster = destroy_and_restore(cluster, &format!("safe --store {file}"));
         assert_eq!(cluster.run("cat key --at 1 --json").error_json(1)["error"], "purged");
         let [open, landed] = ["open", "landed"].map(|id| Person::admin(&cluster).draft(id));
-        assert_eq!([&open["reviews"][0]["by"], &landed["reviews"][0]["by"]], ["pat", "olga"]);
+        assert!(open["reviews"][0].is_null() && landed["reviews"][0]["by"] == "olga");
         cluster
     });
 }

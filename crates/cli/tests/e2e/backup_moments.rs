@@ -10,7 +10,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
 
-use crate::backups::destroy_and_restore;
+use crate::backups::{destroy_and_restore, expect_restored};
 use crate::harness::{Cluster, wait_until};
 use crate::review::Person;
 use crate::review::evidence::wait_for_strict_rules;
@@ -26,7 +26,7 @@ fn back_up_while(cluster: &Cluster, change: impl FnMut() + Send) {
     back_up_with_changes(cluster, 40, change);
 }
 
-fn back_up_with_changes(cluster: &Cluster, changes_max: usize, change: impl FnMut() + Send) {
+pub fn back_up_with_changes(cluster: &Cluster, changes_max: usize, change: impl FnMut() + Send) {
     let (listener, replica) =
         (TcpListener::bind("127.0.0.1:0").unwrap(), cluster.node("replica-1").url);
     let (address, (scheme, target)) =
@@ -73,7 +73,7 @@ fn the_lands_results_tags_and_audit_events_of_a_busy_cluster_end_at_one_moment()
     back_up_while(&cluster, || {
         let round = rounds.next().unwrap();
         assert_eq!(cluster.land("Busy", &[("a", &round.to_string())]), round);
-        admin.check("fix", "test", &format!("{round}+{version}"), true).ok();
+        admin.check("fix", "test", &format!("{round}+{version}"), false).ok();
         admin.send("PUT", &format!("/v1/tag/v{round}"), &json!({})).ok();
     });
 
@@ -99,23 +99,20 @@ fn a_restored_cluster_replaces_the_hooks_in_the_backup_that_it_came_from() {
 
     let cluster = upgraded(destroy_and_restore(cluster, "safe"));
     let current = add(&cluster);
-    cluster.shell(&format!("trunkline hook remove {retired}; trunkline backup safe")).ok();
+    cluster
+        .shell(&format!("trunkline hook remove {retired}; trunkline backup safe --take-over"))
+        .ok();
     let list = destroy_and_restore(cluster, "safe").run("hook list").ok();
     assert!(list.contains(&current) && !list.contains(&retired), "{list}");
 }
 
 #[test]
-fn a_restore_fails_without_the_voided_votes_or_the_audit_stream() {
+fn a_restore_fails_without_the_audit_stream() {
     let cluster = upgraded(Cluster::small());
-    let version = Person::admin(&cluster).save("fix", &[("a", "1")]);
-    Person::named(&cluster, "olga").vote("fix", &version, "approve");
-    cluster.shell("trunkline token revoke olga; trunkline backup safe").ok();
-    for folder in ["voided", "audit"] {
-        cluster.shell(&format!("rm -rf bad; cp -r safe bad; rm -r bad/{folder}")).ok();
-        for command in ["restore bad --dir new", "verify --backup bad"] {
-            let refusal = cluster.run(command);
-            assert!(refusal.code() == 1 && refusal.to_string().contains(folder), "{refusal}");
-        }
+    cluster.shell("trunkline tag create v1; trunkline backup bad; rm -r bad/audit").ok();
+    for command in ["restore bad --dir new", "verify --backup bad"] {
+        let refusal = cluster.run(command);
+        assert!(refusal.code() == 1 && refusal.to_string().contains("audit"), "{refusal}");
     }
 }
 
@@ -146,21 +143,12 @@ fn the_audit_stream_outlives_an_overtaking_reader_and_takes_nothing_from_a_kille
         "{restored}"
     );
     cluster
-        .shell("trunkline tag create v1; trunkline backup safe; trunkline verify --backup safe")
+        .shell("trunkline tag create v1; trunkline backup safe --take-over; trunkline verify --backup safe")
         .ok();
 }
 
 #[test]
-fn a_result_on_a_candidate_that_is_replaced_during_the_run_is_restored() {
-    expect_restored_result_after_reruns(40);
-}
-
-#[test]
 fn a_backup_finishes_although_results_on_a_candidate_never_pause() {
-    expect_restored_result_after_reruns(usize::MAX);
-}
-
-fn expect_restored_result_after_reruns(reruns_max: usize) {
     let cluster = upgraded(Cluster::small());
     let policy = "approvals = 0\nqueue = true\n[check.test]\nby = 'ci'\n[check.lint]\nby = 'ci'\n";
     cluster.land("Policy", &[("POLICY", policy)]);
@@ -171,7 +159,7 @@ fn expect_restored_result_after_reruns(reruns_max: usize) {
     admin.act("fix", "submit", json!({"wait": true}));
     let candidate = at_rest(&admin, "fix")["queue"]["candidate"].clone();
     let mut runs = 1..;
-    back_up_with_changes(&cluster, reruns_max, || {
+    back_up_with_changes(&cluster, usize::MAX, || {
         let link = format!("https://ci.example/{}", runs.next().unwrap());
         let result = json!({"name": "lint", "at": candidate, "passed": true, "link": link});
         ci.act("fix", "check", result).ok();
@@ -179,7 +167,15 @@ fn expect_restored_result_after_reruns(reruns_max: usize) {
 
     let cluster = destroy_and_restore(cluster, "safe");
     let draft = Person::admin(&cluster).draft("fix");
-    assert_eq!(draft["checks"][2]["at"], candidate, "{draft}");
+    assert_eq!(draft["checks"], json!([]), "{draft}");
+    assert!(
+        draft["events"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .any(|it| it["at"] == candidate && it["passed"] == true),
+        "{draft}"
+    );
 }
 
 const DRAFTS: [&str; 4] = ["a", "b", "c", "d"];
@@ -261,7 +257,58 @@ fn expect_equal_drafts_after_restores(seed: u64) {
         cluster.run(&format!("backup {place}")).ok();
         cluster = upgraded(destroy_and_restore(cluster, place));
         for (after, before) in drafts(&cluster).iter().zip(&before) {
-            assert!(after == before, "seed {seed}, {place}:\n{before}\n{after}");
+            expect_restored(after, before);
+        }
+    }
+}
+
+#[test]
+fn drafts_for_a_branch_are_restored_equal_after_random_revocations() {
+    const PEOPLE: [&str; 3] = ["olga", "ada", "root --role admin"];
+    let (mut cluster, mut random) = (Cluster::small(), StdRng::seed_from_u64(0));
+    wait_for_strict_rules(&cluster);
+    let mut people = PEOPLE.map(|name| Person::named(&cluster, name));
+    cluster.land("Policy", &[("POLICY", "release_owners = ['olga']")]);
+    cluster.run("branch create release").ok();
+    let ids = Vec::from_iter((0..12).map(|number| format!("fix-{number}")));
+    for id in &ids {
+        let mut version = Value::Null;
+        for step in 0..7 {
+            let at = random.random_range(0..PEOPLE.len());
+            match if step == 0 { 0 } else { random.random_range(0..5) } {
+                0 => {
+                    let fields = json!({"base": 0, "branch": "release", "replaces": version});
+                    let saved = people[at].save_with(id, &[(id, &step.to_string())], fields);
+                    version = saved.ok()["version"].clone();
+                }
+                1 => drop(people[at].act(
+                    id,
+                    "review",
+                    json!({"version": version, "vote": "approve"}),
+                )),
+                2 => drop(cluster.run("backup safe").ok()),
+                _ => {
+                    let name = PEOPLE[at].split(' ').next().unwrap();
+                    cluster.run(&format!("token revoke --no-wait {name}")).ok();
+                    people[at] = Person::named(&cluster, PEOPLE[at]);
+                }
+            }
+        }
+        if random.random_ratio(2, 3) {
+            people[0].act(id, "review", json!({"version": version, "vote": "approve"}));
+            people[2].act(id, "submit", json!({"version": version}));
+        }
+    }
+    let drafts =
+        |cluster: &Cluster| Vec::from_iter(ids.iter().map(|id| Person::admin(cluster).draft(id)));
+    let before = drafts(&cluster);
+    cluster.shell("trunkline backup safe; trunkline backup anew").ok();
+    for place in ["safe", "anew"] {
+        cluster = destroy_and_restore(cluster, place);
+        wait_for_strict_rules(&cluster);
+        for (after, before) in drafts(&cluster).iter().zip(&before) {
+            expect_restored(after, before);
+            assert!(after["state"] == "landed" || after["needs"] != json!([]), "{after}");
         }
     }
 }

@@ -47,6 +47,33 @@ pub fn destroy_and_restore(cluster: Cluster, restore: &str) -> Cluster {
     cluster.start_again("")
 }
 
+/// What a restore must keep of a draft: all of a landed one. Any other loses what spoke for it, and what the
+/// queue has said of its last submit. Its needs follow from the rest.
+fn lasting_part(mut draft: Value) -> Value {
+    if draft["state"] != "landed" {
+        let is_on_candidate = |it: &Value| it["at"].as_str().unwrap().starts_with('q');
+        draft["reviews"].as_array_mut().unwrap().retain(|it| it["vote"] != "approve");
+        draft["checks"]
+            .as_array_mut()
+            .unwrap()
+            .retain(|it| it["passed"] == false && !is_on_candidate(it));
+        draft.as_object_mut().unwrap().retain(|key, _| key != "needs" && key != "ejected");
+    }
+    draft
+}
+
+#[track_caller]
+pub fn expect_restored(after: &Value, before: &Value) {
+    let mut after = after.clone();
+    if after["state"] != "landed" {
+        after
+            .as_object_mut()
+            .unwrap()
+            .retain(|key, value| key != "needs" && !(key == "ejected" && value.is_null()));
+    }
+    assert_eq!(after, lasting_part(before.clone()));
+}
+
 pub fn object_file(cluster: &Cluster, store: &str, id: ObjectId) -> PathBuf {
     cluster.path(store).join(BlobStore::key(id))
 }
@@ -76,7 +103,7 @@ fn everything_is_destroyed_and_every_number_comes_back() {
     let retry = json!({"change_id": "change-1", "base": 0, "message": "First", "changes": changes});
     assert_eq!(cluster.post("cache-1", "/v1/land", &retry).json(), json!({"seq": 1}));
     assert_eq!(cluster.land("After", &[("a", "three")]), seq + 1);
-    assert_eq!(cluster.run("backup safe --json").json()["lands"], 1);
+    assert_eq!(cluster.run("backup safe --take-over --json").json()["lands"], 1);
 }
 
 #[test]
@@ -96,7 +123,7 @@ fn clients_from_before_a_restore_are_told_and_never_see_lost_numbers() {
     assert_eq!(cluster.land("Other", &[("a", "other")]), 2);
     cluster.run("checkout after --at 2").ok();
     assert_eq!(cluster.read("after/a"), "other");
-    assert_snapshot!(cluster.run("backup newer"), @"
+    assert_snapshot!(cluster.run("backup newer --take-over"), @"
     [stderr]
     Error: the backup ends at a land 2 that this cluster does not have; back up to a new place
     [exit 1]
@@ -189,7 +216,7 @@ fn a_damaged_backup_is_named_and_never_restored() {
     cluster.write("safe/backup.json", r#"{"format": 900}"#);
     assert_snapshot!(cluster.run("restore safe --dir new"), @"
     [stderr]
-    Error: the backup has format 900, and this program reads formats 1 to 6; upgrade trunkline
+    Error: the backup has format 900, and this program reads formats 1 to 7; upgrade trunkline
     [exit 1]
     ");
     assert_snapshot!(cluster.run("restore nowhere --dir other"), @"
@@ -273,17 +300,18 @@ fn drafts_come_back_with_their_contents_and_reviews() {
     );
 
     let cluster = destroy_and_restore(cluster, "safe");
-    assert_eq!(drafts(&cluster), before);
+    drafts(&cluster).iter().zip(&before).for_each(|(after, before)| expect_restored(after, before));
     cluster
         .shell(
             "trunkline checkout again --at d4; diff -r -x .trunkline again open; trunkline verify",
         )
         .ok();
     assert_eq!(cluster.run("cat old --at d1 --json").error_json(1)["error"], "expired");
-    assert_eq!(cluster.run("submit d3 --json").error_json(1)["needs"][0]["kind"], "check");
-    cluster
-        .shell("trunkline check d3 test --at d3 --pass; trunkline submit d3; trunkline backup safe")
-        .ok();
+    cluster.run("check d3 test --at d3 --pass").ok();
+    assert_eq!(cluster.run("submit d3 --json").error_json(1)["needs"][0]["kind"], "approval");
+    let (bob, _) = cluster.created_token("--name bob --role land");
+    cluster.run(&format!("review d3 --approve --token {bob}")).ok();
+    cluster.shell("trunkline submit d3; trunkline backup safe --take-over").ok();
     assert_eq!(cluster.run("cat one").ok(), "one\n");
 }
 

@@ -402,8 +402,10 @@ fn a_restored_cluster_has_the_newest_rules_although_a_replica_dies_at_once() {
     describe_three_replicas(&cluster);
     cluster.run("restore safe --dir admin --store three.toml").ok();
     let _replicas = start_two_of_three_replicas(&cluster);
-    wait_until("a backup succeeds", || as_admin_of_folder(&cluster, "backup safe").code() == 0);
-    assert!(cluster.read("safe/backup.json").contains(r#""renames""#));
+    wait_until("a backup succeeds", || {
+        as_admin_of_folder(&cluster, "backup safe --take-over").code() == 0
+    });
+    assert!(as_admin_of_folder(&cluster, "audit").ok().contains("audit_gap"));
 }
 
 #[test]

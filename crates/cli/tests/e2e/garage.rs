@@ -301,7 +301,7 @@ fn a_backup_goes_to_s3_and_the_restored_cluster_stores_there() {
     assert!(!cluster.path("cluster/blobs").exists());
     cluster.run("verify").ok();
     assert_eq!(cluster.run(&format!("backup {store}")).code(), 2);
-    assert_eq!(cluster.run(&format!("backup {backup} --json")).json()["lands"], 1);
+    assert_eq!(cluster.run(&format!("backup {backup} --take-over --json")).json()["lands"], 1);
 }
 
 #[test]

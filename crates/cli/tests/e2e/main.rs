@@ -7,7 +7,7 @@ mod access;
 mod audit;
 mod backup_faults;
 mod backup_moments;
-mod backup_revocations;
+mod backup_places;
 mod backups;
 mod clocks;
 mod cluster_folder;

@@ -207,7 +207,7 @@ fn a_backup_brings_back_branches_tags_and_their_drafts() {
     admin.send("PUT", "/v1/tag/gone", &Value::Null).refused(409, "conflict");
     admin.land_with("late", &[("lib/a", "late")], on_branch(0)).refused(409, "conflict");
     expect_landed(admin.submit("open"), 3);
-    cluster.shell("trunkline verify; trunkline backup safe").ok();
+    cluster.shell("trunkline verify; trunkline backup safe --take-over").ok();
     std::fs::remove_file(object_file(&cluster, "safe", first_object("only on the branch")))
         .unwrap();
     let damage = cluster.run("verify --backup safe").to_string();
@@ -385,7 +385,7 @@ fn a_working_copy_of_a_lost_branch_does_not_join_the_branch_that_gets_its_number
 }
 
 #[test]
-fn a_restore_keeps_an_administrators_approval_and_promotes_nobody_else() {
+fn after_a_restore_an_administrator_backs_a_draft_again_and_nobody_else_is_promoted() {
     let cluster = cluster_with_branch(Cluster::small());
     cluster.land("Policy", &[("POLICY", "release_owners = ['rita']")]);
     let [ada, olga] = ["ada", "olga"].map(|name| Person::named(&cluster, name));
@@ -399,9 +399,12 @@ fn a_restore_keeps_an_administrators_approval_and_promotes_nobody_else() {
 
     let cluster = destroy_and_restore(cluster, "safe");
     let ada = Person::named(&cluster, "ada");
-    assert_eq!(ada.submit("liked").needs(), ["approval of liked from rita"]);
+    Person::named(&cluster, "olga").vote("liked", &ada.newest("liked"), "approve");
+    for id in ["liked", "approved", "own"] {
+        assert_eq!(ada.submit(id).needs(), [format!("approval of {id} from rita")]);
+    }
+    Person::admin(&cluster).vote("approved", &ada.newest("approved"), "approve");
     expect_landed(ada.submit("approved"), 1);
-    assert_eq!(ada.own_needs("own"), NONE);
 }
 
 #[test]

@@ -9,12 +9,11 @@ use trunkline_model::{
 };
 use trunkline_protocol::wire::{
     DraftCall, DraftChangesCall, DraftEventsCall, DraftVersionCall, LayerBaseCall, OverlayCall,
-    VoidedEventsCall,
 };
 use trunkline_protocol::{
     Draft, DraftAction, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Error, Freshness,
     HistoryName, QueuePage, QueueQuery, Result, SaveRequest, Stream, SubmitRequest, Submitted,
-    VoidedEvents, new_retry_id,
+    new_retry_id,
 };
 
 use crate::Client;
@@ -132,11 +131,6 @@ impl Client {
         self.with_quorum().call_on(ConnectionKind::LongPoll, call).await
     }
 
-    /// One page of the votes and check results that a revocation has voided.
-    pub async fn voided_events(&self, after: Option<ChangeId>) -> Result<VoidedEvents> {
-        self.with_quorum().call(VoidedEventsCall(after)).await
-    }
-
     /// The name of the present history as a quorum confirms it, if a restore or an accepted loss of
     /// data may have taken lands away.
     pub async fn rewound_history(&self) -> Result<Option<HistoryName>> {
@@ -145,8 +139,7 @@ impl Client {
     }
 
     /// Every event of every draft from `from` on, with none missed or repeated, across the failures
-    /// of nodes. Without `from`, the feed starts with the next event to come. The caller must keep
-    /// voided votes void if it stores the events.
+    /// of nodes. Without `from`, the feed starts with the next event to come.
     pub fn draft_feed(&self, from: Option<EventNumber>) -> Stream<DraftEvent> {
         let batches = stream::try_unfold((self.clone(), from), |(client, from)| async move {
             let batch = client.draft_events(from).await?;
@@ -156,7 +149,7 @@ impl Client {
         batches.try_flatten().boxed()
     }
 
-    fn with_quorum(&self) -> Client {
+    pub(crate) fn with_quorum(&self) -> Client {
         self.asking_for(Freshness::Confirmed)
     }
 }

@@ -1,10 +1,10 @@
-//! The calls about purged contents.
+//! The calls about purged contents, and the backups that must erase them.
 
 use std::sync::Arc;
 
 use trunkline_model::{ContentId, Tombstones};
-use trunkline_protocol::Result;
 use trunkline_protocol::wire::{ReportErasedCall, TombstonesCall};
+use trunkline_protocol::{BackupReport, LogPosition, LogPositionCall, Result};
 
 use crate::Client;
 
@@ -20,6 +20,11 @@ impl Client {
     /// See [`ReportErasedCall`].
     pub async fn report_erased(&self, contents: Vec<ContentId>) -> Result<()> {
         self.call(ReportErasedCall(contents)).await
+    }
+
+    /// See [`LogPositionCall`].
+    pub async fn log_position(&self, report: Option<BackupReport>) -> Result<LogPosition> {
+        self.with_quorum().call(LogPositionCall(report)).await
     }
 
     /// A client that calls `listener` for each response from a node that knows any tombstones.

@@ -578,6 +578,9 @@ pub enum AdminReply {
     /// Every purge, oldest first.
     #[n(141)]
     Purges(#[n(0)] Vec<crate::PurgeStatus>),
+    /// The places of the trunk's backups.
+    #[n(145)]
+    BackupPlaces(#[n(0)] Vec<crate::BackupPlace>),
     /// The newest seal that the replica knows.
     #[n(142)]
     StoreSeal(#[n(0)] Option<crate::Seal>),

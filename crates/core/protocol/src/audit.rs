@@ -1,8 +1,8 @@
 //! The audit stream: who changed access or the rules, and when.
 
 use minicbor::{Decode, Encode};
-use serde::{Deserialize, Serialize};
-use trunkline_model::{AccountId, ContentId, Timestamp};
+use serde::Serialize;
+use trunkline_model::Timestamp;
 
 use crate::Role;
 
@@ -43,62 +43,6 @@ pub struct Identity {
     /// The claim `sub`.
     #[n(1)]
     pub subject: String,
-}
-
-/// What a restore must know of names, even if its backup lacks a part of the audit stream.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-pub struct NameSummary {
-    /// How many audit events tell all that the cluster knows of names. It is `None` while an earlier
-    /// restore has left a name in doubt.
-    #[n(0)]
-    pub explained_by: Option<u64>,
-    /// Each former name of each account.
-    #[n(1)]
-    pub renames: Vec<Rename>,
-    /// The names that an earlier restore has left in doubt, although the audit stream mentions them.
-    #[n(2)]
-    pub doubted: Option<Vec<String>>,
-    /// The numbers of the drafts' events with a block whose giver an earlier restore could not be sure of.
-    #[n(3)]
-    pub doubted_blocks: Option<Vec<u64>>,
-}
-
-/// A name that an account has had before its newest one.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-pub struct Rename {
-    /// The account.
-    #[n(0)]
-    pub account: AccountId,
-    /// The hash of the former name.
-    #[n(1)]
-    pub former: ContentId,
-    /// The newest name.
-    #[n(2)]
-    pub newest: String,
-    /// When the account may have voted under the former name, unless that is any time.
-    #[n(3)]
-    pub tenure: Option<Tenure>,
-    /// Set if the cluster knows this from an earlier restore, so that its audit stream cannot refute it.
-    #[n(4)]
-    pub is_restored: Option<bool>,
-}
-
-/// The time in which a vote under a name may be that of one account.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-pub struct Tenure {
-    /// Up to this time, the name was that of an earlier holder.
-    #[n(0)]
-    pub after: Option<Timestamp>,
-    /// When somebody else got the name.
-    #[n(1)]
-    pub until: Option<Timestamp>,
-}
-
-impl Tenure {
-    /// Whether a vote at this time may be the account's.
-    pub fn covers(self, time: Timestamp) -> bool {
-        self.after.is_none_or(|start| start < time) && self.until.is_none_or(|end| time <= end)
-    }
 }
 
 /// What an event records. No kind may hold a token or any other secret.
@@ -236,6 +180,17 @@ pub enum AuditKind {
         #[n(0)]
         trunk: String,
     },
+    /// An administrator let purges stop waiting for the place of a backup.
+    #[n(42)]
+    BackupForgotten {
+        #[n(0)]
+        id: String,
+        #[n(1)]
+        location: String,
+    },
+    /// The cluster was restored from a backup that may lack the events which followed the one before.
+    #[n(43)]
+    AuditGap,
     /// An administrator asked to add a replica. Raft changes its members outside the state machine,
     /// so the request is recorded first, and the change may then fail.
     #[n(30)]

@@ -5,6 +5,7 @@
 
 mod admin;
 mod audit;
+mod backup;
 mod draft;
 mod error;
 mod error_body;
@@ -35,11 +36,12 @@ pub use admin::{
     AdminReply, AdminRequest, Caller, DiskDetails, DiskInfo, Grant, Issuer, MemberDisk, MemberInfo,
     Revocations, Role, TokenCursor, TokenInfo,
 };
-pub use audit::{AuditEntry, AuditEvent, AuditKind, Identity, NameSummary, Rename, Tenure};
+pub use audit::{AuditEntry, AuditEvent, AuditKind, Identity};
+pub use backup::{BackupPlace, BackupReport, LogPosition, LogPositionCall, PlaceId};
 pub use draft::{
-    Draft, DraftAction, DraftEvents, DraftPage, DraftQuery, DraftSummary, DraftUpdate, LogPosition,
-    Need, NeedKind, NewReview, PostedComment, SaveRequest, SubmitRequest, Submitted, Thread,
-    VoidedEvents, merged_amendment, new_retry_id,
+    Draft, DraftAction, DraftEvents, DraftPage, DraftQuery, DraftSummary, DraftUpdate, Need,
+    NeedKind, NewReview, PostedComment, SaveRequest, SubmitRequest, Submitted, Thread,
+    merged_amendment, new_retry_id,
 };
 pub use error::{Error, ErrorCode, Needs, Result};
 pub use error_body::ErrorBody;

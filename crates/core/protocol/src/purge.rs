@@ -42,6 +42,12 @@ pub enum PurgeRequest {
         #[n(1)]
         paths: Vec<RepoPath>,
     },
+    /// Asks for the places of backups that purges wait for.
+    #[n(5)]
+    ListBackups,
+    /// Says that the backup in this place has been destroyed.
+    #[n(6)]
+    ForgetBackup(#[n(0)] crate::PlaceId),
 }
 
 /// A tombstone, and what its maker knew.
@@ -118,10 +124,10 @@ pub struct PurgeStatus {
     /// The path by which it was named.
     #[n(1)]
     pub path: String,
-    /// Whether every server has confirmed that it holds no copy.
+    /// Whether every server and every backup has confirmed that it holds no copy.
     #[n(2)]
     pub done: bool,
-    /// The servers that have not, each with its kind in front, as in `cache:eu-1`. `trunk:ID`
+    /// The holders that have not, each with its kind in front, as in `cache:eu-1`. `trunk:ID`
     /// is another trunk that uses the same blob store, and has not purged the content.
     #[n(3)]
     pub waiting_for: Vec<String>,

@@ -31,24 +31,6 @@ impl VersionRange {
         }
     }
 
-    /// The oldest version that knows every field of the records of a cluster with this feature level.
-    pub fn needed_to_back_up(feature_level: u32) -> u32 {
-        if feature_level < 6 { 0 } else { 7 }
-    }
-
-    /// Fails if a program with this range may not back up a cluster of this feature level.
-    ///
-    /// A backup decodes each record and encodes it again, which drops the fields that it does not know.
-    pub fn check_can_back_up(self, feature_level: u32) -> Result<()> {
-        if self.newest >= Self::needed_to_back_up(feature_level) {
-            return Ok(());
-        }
-        Err(Error::unsupported(
-            "this cluster has records that release 0.2.0 would leave out of a backup; upgrade \
-             trunkline on the machine that runs `backup`, and on the regional caches that it uses",
-        ))
-    }
-
     /// Refuses a caller whose [`VERSION_HEADER`](crate::wire::VERSION_HEADER) does not overlap this
     /// range, and says which side to upgrade.
     pub fn check_caller(self, header: &str) -> Result<()> {

@@ -8,8 +8,7 @@ use std::io;
 use trunkline_model::{AccountId, Actor, DraftEvent, DraftEventKind, EventNumber, Review, Vote};
 use trunkline_protocol::{Caller, Result};
 use trunkline_state::{
-    DraftRecord, NameHistory, Tables, accounts_at, disk_error, is_doubted_block, present_names,
-    read_draft_event,
+    DraftRecord, Tables, accounts_at, disk_error, needs_binding, present_names, read_draft_event,
 };
 
 /// A vote, with what is known of who cast it.
@@ -72,22 +71,39 @@ impl CastVote {
     }
 }
 
+/// Each block with an account that may have cast it, and whether that account has voted again since.
+fn blocks_by_account(votes: &[CastVote]) -> impl Iterator<Item = (usize, AccountId, bool)> {
+    let blocks = votes.iter().enumerate().filter(|(_, it)| it.review.vote == Vote::Block);
+    blocks.flat_map(move |(at, block)| {
+        block.accounts.iter().map(move |&account| {
+            (at, account, votes[at + 1..].iter().any(|vote| vote.replaces(block, account)))
+        })
+    })
+}
+
+/// The draft's votes, oldest first, unless it has never been blocked.
+fn votes_if_blocked(tables: &dyn Tables, record: &DraftRecord) -> io::Result<Vec<CastVote>> {
+    let mut votes = Vec::new();
+    if record.blockers().next().is_some() {
+        for number in &record.events {
+            votes.extend(CastVote::of(tables, read_draft_event(tables, *number)?)?);
+        }
+    }
+    Ok(votes)
+}
+
 /// Lets each account's block hold under that account's present name, until the account votes again.
 pub(crate) fn follow_renamed_blockers(tables: &dyn Tables, record: &mut DraftRecord) -> Result<()> {
-    if record.blockers().next().is_none() {
-        return Ok(());
-    }
-    let mut votes = Vec::new();
-    for number in &record.events {
-        let vote = read_draft_event(tables, *number).and_then(|it| CastVote::of(tables, it));
-        votes.extend(vote.map_err(disk_error)?);
-    }
+    let votes = votes_if_blocked(tables, record).map_err(disk_error)?;
     let is_block_of = |it: &Review, name: &str| it.vote == Vote::Block && it.actor.name == name;
-    let blocks = votes.iter().enumerate().filter(|(_, it)| it.review.vote == Vote::Block);
-    for (at, &account) in blocks.flat_map(|(at, it)| it.accounts.iter().map(move |it| (at, it))) {
+    for (at, account, is_replaced) in blocks_by_account(&votes) {
         let (block, later) = (&votes[at], &votes[at + 1..]);
-        if !later.iter().any(|vote| vote.replaces(block, account)) {
-            for name in present_names(tables, account).map_err(disk_error)? {
+        if !is_replaced {
+            let mut names = present_names(tables, account).map_err(disk_error)?;
+            if needs_binding(tables, account).map_err(disk_error)? {
+                names.push(block.name().clone());
+            }
+            for name in names {
                 if !record.reviews.iter().any(|it| is_block_of(it, &name)) {
                     let actor = Actor { name, acts_for: None };
                     record.reviews.push(Review { actor, ..block.review });
@@ -100,59 +116,15 @@ pub(crate) fn follow_renamed_blockers(tables: &dyn Tables, record: &mut DraftRec
     Ok(())
 }
 
-/// The names under which a block stands whose giver a restore could not be sure of. Such a block passes to
-/// the next holder of its name, who can withdraw it.
-fn holders_of_doubted_blocks(tables: &dyn Tables, record: &DraftRecord) -> io::Result<Vec<String>> {
-    let mut names = Vec::new();
-    for (at, &number) in record.events.iter().enumerate() {
-        if !is_doubted_block(tables, number)? {
-            continue;
-        }
-        let mut votes = Vec::new();
-        for number in &record.events[at..] {
-            votes.extend(CastVote::of(tables, read_draft_event(tables, *number)?)?);
-        }
-        let Some((block, later)) = votes.split_first() else { continue };
-        let (mut holders, mut is_replaced) =
-            (Vec::new(), later.iter().any(|it| it.name() == block.name()));
-        for &account in &block.accounts {
-            match later.iter().any(|vote| vote.replaces(block, account)) {
-                true => is_replaced = true,
-                false => holders.extend(present_names(tables, account)?),
-            }
-        }
-        if holders.is_empty() && !is_replaced {
-            holders.push(block.name().clone());
-        }
-        names.extend(holders);
-    }
-    Ok(names)
-}
-
-/// The names whose standing blocks any owner may have cast, for all that a restore has left known.
+/// The names on the standing blocks of accounts that need a binding. Such an account may be any owner's.
 pub(crate) fn unknown_blockers(
     tables: &dyn Tables,
     record: &DraftRecord,
 ) -> io::Result<Vec<String>> {
-    if record.blockers().next().is_none() {
-        return Ok(Vec::new());
-    }
-    let mut names = holders_of_doubted_blocks(tables, record)?;
-    for Review { actor, .. } in record.reviews.iter().filter(|it| it.vote == Vote::Block) {
-        if !NameHistory::may_be_lost(tables, &actor.name)? {
-            continue;
-        }
-        // A backup's summary names all holders of a name, but a history that is in doubt may lack one.
-        let has_history = NameHistory::read(tables, &actor.name)?.is_some();
-        for number in &record.events {
-            if let Some(vote) = CastVote::of(tables, read_draft_event(tables, *number)?)?
-                && (vote.name(), vote.review.vote) == (&actor.name, Vote::Block)
-                && !vote.is_certain
-                && (has_history || vote.accounts.is_empty())
-            {
-                names.push(actor.name.clone());
-                break;
-            }
+    let (votes, mut names) = (votes_if_blocked(tables, record)?, Vec::new());
+    for (at, account, is_replaced) in blocks_by_account(&votes) {
+        if !is_replaced && needs_binding(tables, account)? {
+            names.push(votes[at].name().clone());
         }
     }
     Ok(names)

@@ -40,7 +40,6 @@ mod save;
 mod stack;
 mod submit;
 mod update;
-mod voided;
 mod waiting;
 
 pub use base_tree::files_replaced_by_stack;
@@ -58,5 +57,4 @@ pub use reviewed::ReviewedVersion;
 pub use save::save;
 pub use submit::submit;
 pub use update::update;
-pub use voided::voided_events;
 pub use waiting::land_waiting_drafts;

@@ -13,11 +13,11 @@ use trunkline_model::{
 };
 use trunkline_protocol::wire::PolicyText;
 use trunkline_protocol::{
-    AdminReply, AdminRequest, Caller, Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate,
-    FeedEvent, Freshness, GitHeadOffer, GitIndexReply, GitIndexRequest, LandRequest, LogRequest,
-    ObjectRequester, PackedObject, PathRevision, QueuePage, QueueQuery, ReleaseQuery,
-    ReleaseUpdate, Releases, Result, Revocations, SaveRequest, Status, Stream, SubmitRequest,
-    Submitted, Summary, VoidedEvents,
+    AdminReply, AdminRequest, BackupReport, Caller, Draft, DraftEvents, DraftPage, DraftQuery,
+    DraftUpdate, FeedEvent, Freshness, GitHeadOffer, GitIndexReply, GitIndexRequest, LandRequest,
+    LogPosition, LogRequest, ObjectRequester, PackedObject, PathRevision, QueuePage, QueueQuery,
+    ReleaseQuery, ReleaseUpdate, Releases, Result, Revocations, SaveRequest, Status, Stream,
+    SubmitRequest, Submitted, Summary,
 };
 use trunkline_repo::{
     AdminService, DraftService, HeldView, ReadService, RequestContext, WriteService,
@@ -188,9 +188,9 @@ relay_all! { DraftService:
     draft_changes(number: VersionNumber, after: RepoPath) -> Page<DraftChange, RepoPath> => draft_changes_page;
     draft_events(from: Option<EventNumber>) -> DraftEvents => draft_events;
     content_rules(folders: Vec<RepoPath>) -> Vec<PolicyText> => content_rules;
-    voided_events(after: Option<ChangeId>) -> VoidedEvents => voided_events;
 }
 
 relay_all! { AdminService:
     admin(request: AdminRequest) -> AdminReply => admin;
+    log_position(report: Option<BackupReport>) -> LogPosition => log_position;
 }

@@ -6,9 +6,6 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::Router;
 use axum::body::Body;
-use axum::extract::FromRequestParts;
-use axum::http::HeaderValue;
-use axum::http::request::Parts;
 use axum::routing::post;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -20,13 +17,13 @@ use trunkline_protocol::wire::{
     DraftVersionCall, FeedCall, FindChangeCall, Frame, HeadCall, LayerBaseCall, MissingBlobsCall,
     MissingDraftBlobsCall, ObjectsCall, OverlayCall, ReportErasedCall, RevisionsCall,
     RevocationNews, RevocationNewsCall, StatusCall, TOMBSTONES_HEADER, TombstonesCall, UploadCall,
-    VERSION_HEADER, ViewCall, VoidedEventsCall, Wire, encode_objects,
+    ViewCall, VoidedEventsCall, Wire, encode_objects,
 };
 use trunkline_protocol::{
-    AdminRequest, BlameRequest, CountedJobsCall, DraftQuery, DraftUpdate, FindPeersCall,
-    GitHeadOffer, GitIndexRequest, LandRequest, LandsByRequest, LogRequest, ManifestRequest,
-    PackedObject, PopularFilesRequest, QueueQuery, ReadReport, ReleaseQuery, ReleaseUpdate, Result,
-    SaveRequest, Stream, SubmitRequest, VersionRange,
+    AdminRequest, BlameRequest, CountedJobsCall, DraftQuery, DraftUpdate, Error, FindPeersCall,
+    GitHeadOffer, GitIndexRequest, LandRequest, LandsByRequest, LogPositionCall, LogRequest,
+    ManifestRequest, PackedObject, PopularFilesRequest, QueueQuery, ReadReport, ReleaseQuery,
+    ReleaseUpdate, Result, SaveRequest, Stream, SubmitRequest,
 };
 use trunkline_repo::{Repo, RequestContext, Service};
 
@@ -43,7 +40,7 @@ const BYTES_PER_REQUESTED_ID: usize = 128;
 
 pub(crate) fn routes(app: &Arc<App>) -> Router {
     let manifests = ManifestQueue::new();
-    let (same_queue, node) = (manifests.clone(), app.service.clone());
+    let same_queue = manifests.clone();
     Routes { app, router: Router::new() }
         .call(RoutePolicy::STATUS, |repo, StatusCall| async move { Ok(repo.status()) })
         .call(RoutePolicy::READ.prompt(), |repo, HeadCall(min, freshness)| async move {
@@ -168,8 +165,14 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
         .write(RoutePolicy::READ, |node, context, ContentRulesCall(folders)| async move {
             node.content_rules(&context, folders).await
         })
-        .with_versions(RoutePolicy::HISTORY, move |repo, versions, call| {
-            voided_events(node.clone(), repo, versions, call)
+        .write(RoutePolicy::READ, |node, context, LogPositionCall(report)| async move {
+            node.log_position(&context, report).await
+        })
+        .call(RoutePolicy::READ, |_, VoidedEventsCall(_)| async {
+            Err(Error::unsupported(
+                "this program would make an incomplete backup of this cluster; upgrade trunkline on \
+                 the machine that runs `backup`",
+            ))
         })
         .write(RoutePolicy::READ.prompt(), |node, _, RevocationNewsCall| async move {
             // The age is read first, so that the list is at least that new.
@@ -195,21 +198,6 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
 async fn overlay(repo: Repo, OverlayCall(layer, over): OverlayCall) -> Result<Body> {
     let overlay = repo.overlay_over(layer, over).await?;
     Ok(repo.context().compute(move || Ok(overlay.encode())).await?.into())
-}
-
-/// Every run of `backup` makes this call before it copies anything, and no other command makes it.
-async fn voided_events(
-    node: Arc<dyn Service>,
-    repo: Repo,
-    CallerVersions(versions): CallerVersions,
-    VoidedEventsCall(after): VoidedEventsCall,
-) -> Result<Body> {
-    let page = node.voided_events(repo.context(), after).await?;
-    if let (Some(position), Some(versions)) = (&page.position, versions) {
-        VersionRange::parse(versions.to_str().unwrap_or_default())?
-            .check_can_back_up(position.feature_level)?;
-    }
-    Ok(page.encode().into())
 }
 
 async fn objects(repo: Repo, ObjectsCall(mut ids, asker): ObjectsCall) -> Result<Body> {
@@ -245,17 +233,6 @@ fn framed(frames: Stream<Bytes>) -> Body {
             Err(error) => (Ok(Frame::Failed(error).encode()), None),
         })
     }))
-}
-
-/// The request's [`VERSION_HEADER`].
-struct CallerVersions(Option<HeaderValue>);
-
-impl<S: Sync> FromRequestParts<S> for CallerVersions {
-    type Rejection = Infallible;
-
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> std::result::Result<Self, Infallible> {
-        Ok(CallerVersions(parts.headers.get(VERSION_HEADER).cloned()))
-    }
 }
 
 struct Routes<'a> {
@@ -304,22 +281,7 @@ impl Routes<'_> {
         C: Call,
         F: Future<Output = Result<Body>> + Send + 'static,
     {
-        self.with_versions(policy, move |repo, _, call| handle(repo, call))
-    }
-
-    /// Like [`Self::raw`], for a handler that also needs the caller's protocol versions.
-    fn with_versions<C, F>(
-        self,
-        policy: RoutePolicy,
-        handle: impl Fn(Repo, CallerVersions, C) -> F + Clone + Send + Sync + 'static,
-    ) -> Self
-    where
-        C: Call,
-        F: Future<Output = Result<Body>> + Send + 'static,
-    {
-        let handler = move |Extension(repo): Extension<Repo>,
-                            versions: CallerVersions,
-                            body: Bytes| async move {
+        let handler = move |Extension(repo): Extension<Repo>, body: Bytes| async move {
             let (budget, is_short) =
                 (repo.context().budget.clone(), body.len() <= INLINE_BYTES_MAX);
             let decode = move || {
@@ -331,7 +293,7 @@ impl Routes<'_> {
             let purged = Some(repo.tombstone_count()).filter(|count| *count > 0);
             ApiResult::Ok((
                 purged.map(|count| [(TOMBSTONES_HEADER, count)]),
-                handle(repo, versions, call).await?,
+                handle(repo, call).await?,
             ))
         };
         let route =

@@ -17,8 +17,6 @@ pub enum NameOrigin {
     SelfChosen,
     /// An administrator has bound it to an account, or a trust rule gives it to a workload.
     Assigned,
-    /// A restore has lost that, so it may be an earlier name of anybody.
-    Lost,
 }
 
 /// What the cluster knows of the holder of a name.
@@ -37,7 +35,7 @@ pub struct People {
     pub by_name: BTreeMap<String, Person>,
     /// The authors that have saved only as the agents of other authors.
     pub agents: BTreeSet<String>,
-    /// The names on blocks whose accounts a restore has lost. Any owner may have cast such a block.
+    /// The names on blocks whose accounts have had no name since a restore. Any owner may have cast such a block.
     pub unknown_blockers: Vec<String>,
 }
 
@@ -58,27 +56,18 @@ impl People {
         reviewer: &Actor,
         authors: &'a [String],
     ) -> Option<&'a String> {
-        use NameOrigin::{Lost, SelfChosen, Token};
+        use NameOrigin::{SelfChosen, Token};
         let is_doubtful = |name: &str| {
             let origins = (self.origin(reviewer.person()), self.origin(name));
             name != reviewer.person()
-                && matches!(
-                    origins,
-                    (Token, SelfChosen) | (SelfChosen, Token) | (Lost, _) | (_, Lost)
-                )
+                && matches!(origins, (Token, SelfChosen) | (SelfChosen, Token))
         };
         authors.iter().find(|name| !self.agents.contains(*name) && is_doubtful(name))
     }
 
     /// What an administrator must do before these two names count as two people.
-    pub(crate) fn remedy(&self, names: [&str; 2]) -> String {
-        match names.into_iter().find(|name| self.origin(name) == NameOrigin::Lost) {
-            Some(lost) => format!(
-                "says who had the name {lost} before the restore, with `trunkline token bind` or \
-                 `trunkline token create`"
-            ),
-            None => "binds either name to its holder's account with `trunkline token bind`".into(),
-        }
+    pub(crate) fn remedy(&self, _: [&str; 2]) -> &'static str {
+        "binds either name to its holder's account with `trunkline token bind`"
     }
 
     /// How many different people are certainly among these.
@@ -90,8 +79,6 @@ impl People {
             }
         }
         let with = |origin| names.iter().filter(|name| self.origin(name) == origin).count();
-        let known =
-            with(NameOrigin::Assigned) + with(NameOrigin::Token).max(with(NameOrigin::SelfChosen));
-        known.max(with(NameOrigin::Lost).min(1))
+        with(NameOrigin::Assigned) + with(NameOrigin::Token).max(with(NameOrigin::SelfChosen))
     }
 }

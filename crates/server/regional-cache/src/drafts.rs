@@ -7,7 +7,7 @@ use trunkline_model::{
 use trunkline_protocol::wire::PolicyText;
 use trunkline_protocol::{
     Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Error, Freshness, QueuePage,
-    QueueQuery, Result, SaveRequest, SubmitRequest, Submitted, VoidedEvents,
+    QueueQuery, Result, SaveRequest, SubmitRequest, Submitted,
 };
 use trunkline_repo::{DraftService, RequestContext};
 
@@ -120,13 +120,5 @@ impl DraftService for RegionalCache {
         folders: Vec<RepoPath>,
     ) -> Result<Vec<PolicyText>> {
         self.replicas.client_for(context.caller())?.content_rules(folders).await
-    }
-
-    async fn voided_events(
-        &self,
-        context: &RequestContext,
-        after: Option<ChangeId>,
-    ) -> Result<VoidedEvents> {
-        self.replicas.client_for(context.caller())?.voided_events(after).await
     }
 }

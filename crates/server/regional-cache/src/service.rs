@@ -14,10 +14,11 @@ use trunkline_model::{
     TreeNode, TreeSource,
 };
 use trunkline_protocol::{
-    AdminReply, AdminRequest, FeedEvent, FindPeersCall, Freshness, GitHeadOffer, GitIndexReply,
-    GitIndexRequest, Grant, LandRequest, LandsByRequest, LogRequest, NodeRole, ObjectRequester,
-    PackedObject, PathRevision, PeerReferral, ReleaseQuery, ReleaseUpdate, Releases, Result,
-    Revocations, SignInReply, SignInRequest, Status, Stream, Summary,
+    AdminReply, AdminRequest, BackupReport, FeedEvent, FindPeersCall, Freshness, GitHeadOffer,
+    GitIndexReply, GitIndexRequest, Grant, LandRequest, LandsByRequest, LogPosition, LogRequest,
+    NodeRole, ObjectRequester, PackedObject, PathRevision, PeerReferral, ReleaseQuery,
+    ReleaseUpdate, Releases, Result, Revocations, SignInReply, SignInRequest, Status, Stream,
+    Summary,
 };
 use trunkline_repo::{
     AdminService, HeldView, PieceCache, Popularity, ReadService, RequestContext, WriteService,
@@ -309,6 +310,14 @@ impl AdminService for RegionalCache {
         contents: Vec<ContentId>,
     ) -> Result<()> {
         self.replicas.client_for(context.caller())?.report_erased(contents).await
+    }
+
+    async fn log_position(
+        &self,
+        context: &RequestContext,
+        report: Option<BackupReport>,
+    ) -> Result<LogPosition> {
+        self.replicas.client_for(context.caller())?.log_position(report).await
     }
 
     async fn admin(&self, context: &RequestContext, request: AdminRequest) -> Result<AdminReply> {

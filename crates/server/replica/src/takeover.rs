@@ -1,8 +1,8 @@
 //! What the survivor of an accepted loss of data does to found the new trunk.
 //!
 //! The log's module `succession` runs this. The new trunk has a new signing key, so no earlier token
-//! works on it. But the votes of earlier tokens stay in the state, and a revocation that only the lost
-//! replicas held must still void them. So the state takes in the blob store's copies first.
+//! works on it. The state first takes in the blob store's copies of the purges and revocations
+//! that only the lost replicas held, so that no secret returns and no retired node is waited for.
 
 use std::{fmt, io};
 

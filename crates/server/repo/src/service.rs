@@ -13,11 +13,12 @@ use trunkline_model::{
 };
 use trunkline_protocol::wire::PolicyText;
 use trunkline_protocol::{
-    AdminReply, AdminRequest, Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Error,
-    FeedEvent, FindPeersCall, Freshness, GitHeadOffer, GitIndexReply, GitIndexRequest, LandRequest,
-    LandsByRequest, LogRequest, ObjectRequester, PackedObject, PathRevision, PeerReferral,
-    QueuePage, QueueQuery, ReleaseQuery, ReleaseUpdate, Releases, Result, Revocations, SaveRequest,
-    SignInReply, SignInRequest, Status, Stream, SubmitRequest, Submitted, Summary, VoidedEvents,
+    AdminReply, AdminRequest, BackupReport, Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate,
+    Error, FeedEvent, FindPeersCall, Freshness, GitHeadOffer, GitIndexReply, GitIndexRequest,
+    LandRequest, LandsByRequest, LogPosition, LogRequest, ObjectRequester, PackedObject,
+    PathRevision, PeerReferral, QueuePage, QueueQuery, ReleaseQuery, ReleaseUpdate, Releases,
+    Result, Revocations, SaveRequest, SignInReply, SignInRequest, Status, Stream, SubmitRequest,
+    Submitted, Summary,
 };
 
 use crate::{PieceCache, Popularity, RequestContext};
@@ -298,13 +299,6 @@ pub trait DraftService: Send + Sync + 'static {
         context: &RequestContext,
         folders: Vec<RepoPath>,
     ) -> Result<Vec<PolicyText>>;
-
-    /// One page of the votes and results that a revocation has voided, for a backup.
-    async fn voided_events(
-        &self,
-        context: &RequestContext,
-        after: Option<ChangeId>,
-    ) -> Result<VoidedEvents>;
 }
 
 /// Tokens and cluster membership. A regional cache forwards these calls to a replica.
@@ -316,6 +310,15 @@ pub trait AdminService: Send + Sync + 'static {
     /// Records that the calling node holds no copy of these purged contents.
     async fn report_erased(&self, _: &RequestContext, _: Vec<ContentId>) -> Result<()> {
         Err(Error::unsupported("only a replica or a regional cache takes this report"))
+    }
+
+    /// Tells a run of `backup` where the log stands, after recording its report.
+    async fn log_position(
+        &self,
+        _: &RequestContext,
+        _: Option<BackupReport>,
+    ) -> Result<LogPosition> {
+        Err(Error::unsupported("only a replica or a regional cache serves a backup"))
     }
 
     /// Takes a step of signing in, for a caller who has no token.

@@ -7,9 +7,9 @@ use bytes::Bytes;
 use crate::transaction::Transaction;
 use crate::{
     Command, EntryHeader, Outcome, PolicyEdit, Preload, PreparedLand, QueuedBatch, Refusal, Reply,
-    StateInfo, Table, Tables, UploadEvent, Writes, attempts, audit, backlog, check_feature_level,
-    drafts, git_heads, git_index, hooks, names, policies, purges, quotas, releases, retained, rule,
-    staging, tokens, uploads, weeks,
+    StateInfo, Table, Tables, UploadEvent, Writes, attempts, audit, backlog, backup_places,
+    check_feature_level, drafts, git_heads, git_index, hooks, names, policies, purges, quotas,
+    releases, retained, rule, staging, tokens, uploads, weeks,
 };
 
 /// The result of a batch of log entries.
@@ -174,28 +174,10 @@ fn execute(
         Command::RecordHookProgress(reports) => hooks::record_progress(state, reports)?,
         Command::RestoreHooks(restored) => hooks::restore(state, restored),
         Command::RestoreAuditEvent(entry) => {
-            crate::name_history::explain_restored(state, &entry);
             names::follow(state, &entry)?;
             audit::append(state, *entry);
         }
-        Command::RestoreNames { renames, explained, blockers, doubted } => {
-            doubted.iter().for_each(|name| crate::name_history::doubt(state, name));
-            crate::name_history::mark_restore(state);
-            let is_stream_whole = !explained.is_empty();
-            for (name, account) in blockers {
-                crate::name_history::add_blocker(state, &name, account, is_stream_whole)?;
-            }
-            explained.iter().try_for_each(|name| names::hold(state, name))?;
-            renames
-                .into_iter()
-                .try_for_each(|it| crate::name_history::add_rename(state, it, is_stream_whole))?
-        }
-        Command::DoubtBlocks(events) => {
-            events.into_iter().for_each(|it| crate::name_history::doubt_block(state, it))
-        }
-        Command::HoldNames(used) => {
-            used.iter().try_for_each(|name| crate::name_history::add_restored(state, name))?
-        }
+        Command::HoldNames(used) => used.iter().try_for_each(|name| names::hold(state, name))?,
         Command::RecordWorkloadName(name) => crate::name_history::add_workload(state, &name)?,
         Command::RecordProvider => names::record_provider(state),
         Command::RecordSignIn(record) => crate::sign_ins::record(state, *record)?,
@@ -203,6 +185,8 @@ fn execute(
         Command::Purge { token, time, purge } => return purges::purge(state, &token, time, *purge),
         Command::RestoreTombstone(tombstone) => purges::add(state, &tombstone)?,
         Command::RecordErasure(report) => purges::record_report(state, report)?,
+        Command::RecordBackupPlace(report) => backup_places::record(state, &report)?,
+        Command::ForgetBackupPlace(id) => backup_places::forget(state, id)?,
         Command::RefuseAttempt(attempt) => attempts::refuse(state, attempt),
         Command::AbandonLand(id) => staging::remove(state, id)?,
         Command::StoredThrough(number) => backlog::mark_stored(state, number)?,
@@ -245,6 +229,8 @@ fn execute(
         Command::FinishRestore => {
             state.info.was_restored = Some(true);
             hooks::pause_all(state)?;
+            crate::name_history::mark_restore(state);
+            drafts::lapse_endorsements(state)?;
             drafts::skip_at_next_save(&mut state.info)
         }
         Command::FollowLoss(loss) => drafts::follow_loss(state, loss)?,

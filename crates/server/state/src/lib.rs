@@ -35,9 +35,11 @@ mod apply;
 mod attempts;
 mod audit;
 mod backlog;
+mod backup_places;
 mod command;
 mod convert;
 mod drafts;
+mod earlier_restores;
 mod feature_levels;
 pub mod git_boundaries;
 mod git_heads;
@@ -81,6 +83,7 @@ pub use apply::{Applied, apply, apply_preloaded};
 pub use attempts::{REFUSED_ATTEMPTS_FEATURE_LEVEL, is_attempt_refused};
 pub use audit::{AUDIT_FEATURE_LEVEL, audit_event_of_request, audit_events_after};
 pub use backlog::{BacklogBatch, QueuedBatch, backlog_object};
+pub use backup_places::{BACKUP_PLACES_FEATURE_LEVEL, PlaceRecord, backup_places};
 pub use command::{
     Command, DraftCommand, DraftOperation, EntryHeader, Fragment, InlineObject, NewVersion,
     PolicyEdit, PreparedLand, Reporters, StagingId, TokenId, TokenRecord, UploadedObject,
@@ -91,7 +94,7 @@ pub use drafts::queue::{EntryPlan, QUEUE_FEATURE_LEVEL, QueueEntry, QueueStep, Q
 pub use drafts::{
     DRAFT_KEY_PREFIX, DataLoss, DraftRecord, DraftRoom, DraftStanding, KeptNumbers,
     drafts_in_state, first_version_changes_under, read_candidate, read_draft_event, read_version,
-    records_after, version_changes, version_landed_as, waiting_drafts,
+    version_changes, version_landed_as, waiting_drafts,
 };
 pub use git_heads::offered_git_head;
 pub use history::{LandRecord, changes_starting_with, find_change};
@@ -105,11 +108,10 @@ pub use info::{
 };
 pub use limits::{BRANCH_WEIGHT_MAX, ENTRY_BYTES, PAGE_CHANGES_MAX, TICKS_PER_WEEK};
 pub use memory::MemoryTables;
-pub use name_history::{
-    NameHistory, accounts_at, accounts_of_name, is_doubted_block, name_summary, present_names,
-};
+pub use name_history::{NameHistory, accounts_at, accounts_of_name, present_names};
 pub use names::{
-    has_people, is_name_free, is_name_of_person, name_last_given, name_of_person, names_of_people,
+    account_id, is_name_free, is_name_of_person, name_last_given, name_of_person, names_of_people,
+    needs_binding,
 };
 pub use path_key::{PathKey, PathWalk};
 pub use policies::policies_in_force;

@@ -2,7 +2,8 @@
 //!
 //! So a name belongs to its first holder, and a person keeps their first name. With a second name, an
 //! author could approve their own draft. These rows follow from the audit stream alone, so a restore
-//! of that stream brings them back.
+//! of that stream brings them back. If a restore has lost a part of the stream, any account may have had a
+//! name in that part. From then on, only an administrator gives names to accounts.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -17,6 +18,8 @@ use crate::{KeyRange, Table, Tables};
 
 const PERSON_PREFIX: &[u8] = b"person/";
 const PROVIDER_KEY: &[u8] = b"has-provider";
+/// Counts the gaps in the audit stream, once there is one.
+const GAP_COUNT_KEY: &[u8] = b"audit-gaps";
 
 /// A person, or `None` if only an administrator can give out the name.
 #[derive(Encode, Decode)]
@@ -30,7 +33,8 @@ fn name_key(name: &str) -> Vec<u8> {
     [&b"name/"[..], blake3::hash(stable_lowercase(name).as_bytes()).as_bytes()].concat()
 }
 
-pub(crate) fn account_id(identity: &Identity) -> AccountId {
+/// The id by which events know an account.
+pub fn account_id(identity: &Identity) -> AccountId {
     AccountId(blake3::hash(&encode(identity)).into())
 }
 
@@ -38,15 +42,26 @@ fn person_key(account: AccountId) -> Vec<u8> {
     [PERSON_PREFIX, &account.0].concat()
 }
 
+/// The row holds how many gaps the audit stream had when an administrator last named the account.
+fn bound_key(account: AccountId) -> Vec<u8> {
+    [&b"bound-after-gap/"[..], &account.0].concat()
+}
+
+fn gap_count(tables: &dyn Tables) -> io::Result<Option<u64>> {
+    read(tables, Table::Metadata, GAP_COUNT_KEY)
+}
+
+/// Whether the audit stream has a gap, and no administrator has named the account since.
+pub fn needs_binding(tables: &dyn Tables, account: AccountId) -> io::Result<bool> {
+    Ok(read(tables, Table::Metadata, &bound_key(account))? != gap_count(tables)?)
+}
+
 /// The name that a person was last given. An administrator may have given it to somebody else since.
 pub fn name_last_given(tables: &dyn Tables, identity: &Identity) -> io::Result<Option<String>> {
     last_name_of_account(tables, account_id(identity))
 }
 
-pub(crate) fn last_name_of_account(
-    tables: &dyn Tables,
-    account: AccountId,
-) -> io::Result<Option<String>> {
+fn last_name_of_account(tables: &dyn Tables, account: AccountId) -> io::Result<Option<String>> {
     Ok(read(tables, Table::Metadata, &person_key(account))?.map(|PersonRow(name)| name))
 }
 
@@ -67,18 +82,9 @@ fn holder_of(tables: &dyn Tables, name: &str) -> io::Result<Option<Identity>> {
     Ok(read(tables, Table::Metadata, &name_key(name))?.and_then(|Holder(person)| person))
 }
 
+/// Nothing reads this row, but logs hold the command that writes it.
 pub(crate) fn record_provider(state: &mut Transaction<'_>) {
     state.put(Table::Metadata, PROVIDER_KEY, &true);
-}
-
-/// Whether people sign in to the cluster, or ever have.
-pub fn has_people(tables: &dyn Tables) -> io::Result<bool> {
-    Ok(tables.get(Table::Metadata, PROVIDER_KEY)?.is_some()
-        || tables
-            .scan(Table::Metadata, &KeyRange::prefix(PERSON_PREFIX))
-            .next()
-            .transpose()?
-            .is_some())
 }
 
 /// Every name that is bound to a person.
@@ -120,7 +126,15 @@ pub(crate) fn follow(state: &mut Transaction<'_>, entry: &AuditEntry) -> io::Res
         AuditKind::SignedIn { identity, .. } if is_name_free(state, &entry.by)? => {
             bind(state, &entry.by, identity)?;
         }
-        AuditKind::NameBound { name, identity } => bind(state, name, identity)?,
+        AuditKind::NameBound { name, identity } => {
+            bind(state, name, identity)?;
+            if let Some(count) = gap_count(state)? {
+                state.put(Table::Metadata, &bound_key(account_id(identity)), &count);
+            }
+        }
+        AuditKind::AuditGap => {
+            state.put(Table::Metadata, GAP_COUNT_KEY, &(gap_count(state)?.unwrap_or(0) + 1));
+        }
         AuditKind::TokenCreated { name, .. } => hold(state, name)?,
         _ => {}
     }

@@ -40,7 +40,7 @@ pub enum HistoryItem {
     EmptyBackup,
 }
 
-/// A record of what administrators have done. A token with the role `read` sees only the last kind.
+/// A record of what administrators have done.
 #[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
 pub enum AdminRecord {
     /// The next event of the audit stream.
@@ -49,22 +49,6 @@ pub enum AdminRecord {
     /// All hooks, with their secrets.
     #[n(1)]
     Hooks(#[n(0)] Vec<trunkline_protocol::Hook>),
-    /// What the last run has learnt of names. It follows the audit stream.
-    #[n(2)]
-    Names {
-        /// The former names of accounts.
-        #[n(0)]
-        renames: Vec<trunkline_protocol::Rename>,
-        /// Whether the backup's audit stream tells all that the cluster knew of names.
-        #[n(1)]
-        are_explained: bool,
-        /// See [`trunkline_protocol::NameSummary::doubted`].
-        #[n(2)]
-        doubted: Option<Vec<String>>,
-        /// See [`trunkline_protocol::NameSummary::doubted_blocks`].
-        #[n(3)]
-        doubted_blocks: Option<Vec<u64>>,
-    },
 }
 
 /// An event of a draft, with everything that is needed to repeat it.
@@ -79,10 +63,10 @@ pub struct DraftHistoryEntry {
     /// The file list of that version.
     #[n(2)]
     pub changes: Vec<DraftChange>,
-    /// Set for a vote or a check result that a revocation has voided since.
+    /// Set for a vote or a check result that an earlier format of backups lists as voided.
     #[n(3)]
     pub is_void: Option<bool>,
-    /// What the event leaves open. Backups by release 0.2.0 lack it.
+    /// How the draft stood when it landed, if the event is its land. The earliest backups lack it.
     #[n(4)]
     pub standing: Option<crate::DraftStanding>,
 }

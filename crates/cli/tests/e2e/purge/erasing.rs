@@ -55,6 +55,7 @@ fn no_server_node_cache_or_backup_keeps_the_secret_and_git_ids_stay() {
     );
     let down =
         BTreeSet::from(["cache:cache-2", "replica:replica-3", "search:search-1"].map(String::from));
+    cluster.run("backup backup").ok();
     wait_until("only the nodes that are down are left", || cluster.unfinished_nodes() == down);
     for secret in &secrets {
         secret.expect_gone(&cluster, "cluster/{replica-1,replica-2,cache-1,blobs}");
@@ -64,7 +65,6 @@ fn no_server_node_cache_or_backup_keeps_the_secret_and_git_ids_stay() {
     cluster.expect_purged_everywhere("1/large");
     cluster.wait_until_erased();
     cluster.run("checkout after --method plain").ok();
-    cluster.run("backup backup").ok();
     secrets.iter().for_each(|secret| secret.expect_gone(&cluster, EVERYWHERE));
 
     assert_eq!(cluster.run("grep -l . --at 1").ok(), "kept\n");
@@ -121,7 +121,7 @@ fn no_old_disk_late_put_loss_of_data_or_older_backup_undoes_a_purge() {
     cluster.restart();
     cluster.land("Clean", &[("key", "none")]);
     cluster.purge("key", 1);
-    cluster.wait_until_erased();
+    cluster.wait_until_servers_have_erased();
 
     cluster.stop("replica-2", Signal::TERM);
     cluster.shell("cd cluster; rm -r replica-2/data; mv ../old-disk replica-2/data; cp -a ../old-blobs/?? blobs").ok();
@@ -140,7 +140,7 @@ fn no_old_disk_late_put_loss_of_data_or_older_backup_undoes_a_purge() {
     wait_until("the survivor's copies are erased", || {
         second.holders(&cluster, "cluster/*").is_empty()
     });
-    cluster.wait_until_erased();
+    cluster.wait_until_servers_have_erased();
 
     cluster.write("store.toml", format!("[store]\nfolder = {:?}\n", cluster.path("blobs")));
     let restore = "trunkline restore backup --dir cluster --store store.toml";
@@ -153,7 +153,7 @@ fn no_old_disk_late_put_loss_of_data_or_older_backup_undoes_a_purge() {
     let cluster = cluster.start_again("--replicas 1 --caches 1 --warm --store store.toml");
     cluster.expect_purged_everywhere("1/key");
     assert_eq!(cluster.run("checkout head --json").json()["purged"][0], "key");
-    cluster.shell("trunkline verify; trunkline backup backup").ok();
+    cluster.shell("trunkline verify; trunkline backup backup --take-over").ok();
     secret.expect_gone(&cluster, "blobs cluster/* cache backup");
 }
 

@@ -87,6 +87,12 @@ impl Cluster {
         wait_until("every purge is done", || self.unfinished_nodes().is_empty());
     }
 
+    pub fn wait_until_servers_have_erased(&self) {
+        wait_until("every purge waits only for backups", || {
+            self.unfinished_nodes().iter().all(|name| name.starts_with("backup:"))
+        });
+    }
+
     #[track_caller]
     fn expect_purged_everywhere(&self, revision_and_path: &str) {
         for node in self.manifest().nodes {

@@ -94,7 +94,7 @@ fn a_cleaned_copy_lands_after_its_large_file_was_deleted_and_purged() {
         cluster.shell("trunkline checkout work --method plain; trunkline backup backup").ok();
         cluster.shell("cd work; rm dump; trunkline land -m Delete").ok();
         cluster.purge("dump", 1);
-        cluster.wait_until_erased();
+        cluster.wait_until_servers_have_erased();
 
         cluster.write("work/dump", &secret.text);
         cluster
@@ -224,6 +224,7 @@ fn a_blob_store_keeps_what_another_cluster_may_need() {
     assert!(secrets.iter().all(|secret| secret.holders(&first, "cluster/blobs").len() == 1));
 
     first.purge("one", 1);
+    first.run("backup backup").ok();
     first.wait_until_erased();
     secrets[0].expect_gone(&first, "cluster/blobs");
     first.shell("trunkline verify; trunkline down --dir cluster").ok();
@@ -261,7 +262,7 @@ fn a_restore_that_has_missed_a_purge_must_be_repeated() {
     );
     second.shell(&format!("trunkline down --dir cluster; {restore}")).ok();
     first.purge("key", 1);
-    first.wait_until_erased();
+    first.wait_until_servers_have_erased();
     let up = "trunkline up --detach --dir cluster --port 0 --store store.toml";
     second.expect_failure(up, "run `trunkline restore` again");
 
@@ -349,24 +350,6 @@ fn a_restore_does_not_undo_the_purge_of_a_successor_that_was_never_backed_up() {
 }
 
 #[test]
-fn a_restore_into_an_empty_store_asks_the_old_clusters_nodes_and_stores_for_purges() {
-    for settings in [
-        "",
-        "trunkline down --dir cluster; unset TRUNKLINE_URL; TRUNKLINE_CONFIG=cluster/client.toml",
-    ] {
-        let cluster = Cluster::small();
-        cluster.land("Leak", &[("key", "secret")]);
-        cluster.land("Clean", &[("key", "none")]);
-        cluster.run("backup backup").ok();
-        cluster.purge("key", 1);
-        cluster.wait_until_erased();
-        cluster.shell(&format!("{settings} trunkline restore backup --dir new")).ok();
-        cluster.shell("trunkline down --dir cluster || true; rm -r cluster; mv new cluster").ok();
-        cluster.start_again("--replicas 1 --caches 1").expect_purged_everywhere("1/key");
-    }
-}
-
-#[test]
 fn a_restore_brings_back_the_chunks_that_a_cluster_without_their_file_has_purged() {
     let first = Cluster::small();
     let (secret, cleaned) = (Secret::within(1, 4_000_000), text(1, 4_000_000));
@@ -430,4 +413,18 @@ fn the_chunks_that_only_a_draft_had_brought_back_are_purged_again_when_it_expire
     std::fs::write(&key, bytes).unwrap();
     wait_until("the chunk is erased", || !key.exists());
     cluster.wait_until_erased();
+}
+
+/// The earliest backups hold no tombstones.
+#[test]
+fn a_run_keeps_the_cleaned_file_in_a_backup_without_tombstones() {
+    let cluster = Cluster::small();
+    let leak = "trunkline checkout work --method plain; cd work; (seq 900000; echo secret) > large
+        trunkline land -m Leak; rm large; trunkline land -m Remove";
+    cluster.shell(leak).ok();
+    cluster.purge("large", 1);
+    cluster.wait_until_erased();
+    let clean = "(cd work; seq 900000 > large; trunkline land -m Clean); trunkline backup safe
+        rm -r safe/tombstones; trunkline backup safe; trunkline restore safe --dir restored";
+    cluster.shell(clean).ok();
 }

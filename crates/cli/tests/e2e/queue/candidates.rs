@@ -68,6 +68,9 @@ fn a_restore_keeps_the_candidates_and_gives_out_none_of_their_numbers_again() {
     assert_eq!(cat(&cluster, "c2", "lock"), MERGED);
     let team = Team::start(&cluster, &[("other", "1")]);
     assert_eq!(team.ada.draft("fix")["events"], events);
+    let version = team.ada.newest("fix");
+    team.olga.vote("fix", &version, "approve");
+    team.ci.check("fix", "test", &version, true).ok();
     team.enqueue(&["fix"]);
     assert!(team.candidate("fix")[1..].parse::<u64>().unwrap() > 1_000_000_000);
     team.report("fix", true);

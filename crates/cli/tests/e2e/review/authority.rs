@@ -24,7 +24,7 @@ fn a_token_with_paths_changes_no_branch_or_tag() {
 }
 
 #[test]
-fn a_save_for_a_branch_counts_only_until_its_token_is_revoked_even_after_a_restore() {
+fn a_save_for_a_branch_counts_only_until_its_token_is_revoked_or_the_cluster_is_restored() {
     let cluster = cluster_with_a_release_owner();
     let of_rita = "--name rita --role land";
     for (id, flags) in
@@ -38,15 +38,16 @@ fn a_save_for_a_branch_counts_only_until_its_token_is_revoked_even_after_a_resto
             cluster.run(&format!("token revoke --no-wait --serial {serial}")).ok();
         }
     }
-    let check = |cluster: &Cluster| {
-        let bob = Person::named(cluster, "bob");
-        assert_eq!(bob.draft("kept")["needs"], json!([]));
-        bob.submit("owner").refused(409, "policy");
-        bob.submit("admin").refused(409, "policy");
-    };
-    check(&cluster);
+    let bob = Person::named(&cluster, "bob");
+    assert_eq!(bob.draft("kept")["needs"], json!([]));
+    ["owner", "admin"].iter().for_each(|id| drop(bob.submit(id).refused(409, "policy")));
     cluster.run("backup safe").ok();
-    check(&destroy_and_restore(cluster, "safe"));
+    let cluster = destroy_and_restore(cluster, "safe");
+    let bob = Person::named(&cluster, "bob");
+    ["kept", "owner", "admin"].iter().for_each(|id| drop(bob.submit(id).refused(409, "policy")));
+    let rita = Person::named(&cluster, "rita");
+    rita.save_with("kept", &[("kept", "new")], json!({"branch": "stable", "base": 0})).ok();
+    assert_eq!(bob.draft("kept")["needs"], json!([]));
 }
 
 #[test]

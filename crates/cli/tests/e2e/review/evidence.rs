@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use super::{NONE, Person, needs};
-use crate::backups::{destroy_and_restore, first_object, object_file};
+use crate::backups::destroy_and_restore;
 use crate::harness::Cluster;
 
 const OWNED: (&str, &str) = ("app/POLICY", "owners = ['olga', 'pat']");
@@ -251,107 +251,35 @@ fn a_backup_is_restored_although_a_voided_check_was_requested_again() {
 }
 
 #[test]
-fn a_revocation_after_a_restore_voids_the_restored_approvals_of_that_name() {
-    let cluster = Cluster::small();
-    cluster.land("Policy", &[OWNED]);
-    let version = Person::named(&cluster, "ada").save("fix", &[("app/a", "1")]);
-    Person::named(&cluster, "olga").vote("fix", &version, "approve");
-    cluster.run("backup safe").ok();
-    let cluster = destroy_and_restore(cluster, "safe");
-    let ada = Person::named(&cluster, "ada");
-    assert_eq!(ada.own_needs("fix"), NONE);
-    cluster.run("token revoke olga").ok();
-    assert_eq!(ada.own_needs("fix"), ["approval of app/a from olga,pat"]);
-}
-
-#[test]
-fn a_restored_result_of_an_issued_token_is_voided_by_revoking_its_name_or_its_issuer() {
-    let cluster = Cluster::small();
-    let policy = "[check.one]\nby = 'lead/one'\n[check.two]\nby = 'lead/two'\n";
-    cluster.land("Policy", &[("lib/POLICY", policy)]);
-    let version = Person::named(&cluster, "ada").save("fix", &[("lib/a", "1")]);
-    let lead = Person::named(&cluster, "lead --role admin --path lib");
-    for name in ["one", "two"] {
-        let reporter =
-            Person::named(&cluster, &format!("{name} --path lib --token {}", lead.token));
-        reporter.check("fix", name, &version, true).ok();
-    }
-    cluster.run("backup safe").ok();
-    let cluster = destroy_and_restore(cluster, "safe");
-    let ada = Person::named(&cluster, "ada");
-    assert_eq!(ada.own_needs("fix"), NONE);
-    for (revoked, need_count) in [("one", 1), ("lead", 2)] {
-        cluster.run(&format!("token revoke {revoked}")).ok();
-        assert_eq!(ada.own_needs("fix").len(), need_count, "{revoked}");
-    }
-}
-
-#[test]
-fn what_a_revocation_has_voided_stays_void_through_two_restores() {
+fn approvals_and_passed_checks_lapse_with_each_restore_and_blocks_stay() {
     let mut cluster = Cluster::small();
-    let policy = "owners = ['olga', 'pat']\n[check.test]\nby = 'ci'\n";
-    cluster.land("Policy", &[("lib/POLICY", policy)]);
-    wait_for_strict_rules(&cluster);
-    let [ada, olga, pat, ci] =
-        ["ada", "olga", "pat", "ci"].map(|name| Person::named(&cluster, name));
-    let [void, valid] = ["void", "valid"].map(|id| ada.save(id, &[("lib/a", id)]));
-    olga.vote("void", &void, "approve");
-    pat.vote("valid", &valid, "approve");
-    ci.check("void", "test", &void, true).ok();
-    ci.check("valid", "test", &valid, true).ok();
-    cluster.run("backup first").ok();
-    cluster.shell("trunkline token revoke olga && trunkline token revoke ci").ok();
-    Person::named(&cluster, "ci").check("valid", "test", &valid, true).ok();
-    let needs = ada.own_needs("void");
-    assert_eq!(needs.len(), 2);
-
+    cluster
+        .land("Policy", &[("lib/POLICY", "owners = ['olga', 'pat']\n[check.test]\nby = 'ci'\n")]);
+    let ada = Person::named(&cluster, "ada");
+    let drafts = ["open", "abandoned", "blocked"]
+        .map(|id| (id, ada.save(id, &[(&format!("lib/{id}"), id)])));
+    Person::named(&cluster, "pat").vote("blocked", &drafts[2].1, "block");
+    let endorse = |cluster: &Cluster| {
+        let [ada, olga, ci] = ["ada", "olga", "ci"].map(|name| Person::named(cluster, name));
+        for (id, _) in &drafts {
+            olga.vote(id, &ada.newest(id), "approve");
+            ci.check(id, "test", &ada.newest(id), true).ok();
+        }
+        assert_eq!(ada.own_needs("open"), NONE);
+        assert_eq!(ada.own_needs("blocked"), ["unblock of lib/blocked from pat"]);
+    };
     for place in ["first", "second"] {
+        endorse(&cluster);
+        Person::admin(&cluster).act("abandoned", "abandon", Value::Null).ok();
         cluster.run(&format!("backup {place}")).ok();
         cluster = destroy_and_restore(cluster, place);
         let ada = Person::named(&cluster, "ada");
-        assert_eq!(ada.own_needs("void"), needs, "{place}");
-        assert_eq!(ada.own_needs("valid"), NONE, "{place}");
+        ada.save("abandoned", &[("lib/abandoned", "abandoned")]);
+        let need_counts = drafts.each_ref().map(|(id, _)| ada.submit(id).needs().len());
+        assert_eq!(need_counts, [2, 2, 3], "{place}");
     }
-    cluster.shell("for list in second/voided/*; do echo >> $list; done").ok();
-    assert_eq!(cluster.run("verify --backup second").code(), 1);
-}
-
-/// The later block hides the voided approval from the list, also in a restored cluster.
-#[test]
-fn an_interrupted_backup_does_not_end_between_a_voided_approval_and_the_next_vote() {
-    let cluster = Cluster::small();
-    cluster.land("Start", &[OWNED]);
-    wait_for_strict_rules(&cluster);
-    for place in ["first", "second"] {
-        cluster.run(&format!("backup {place}")).ok();
-    }
-    let ada = Person::named(&cluster, "ada");
-    let version = ada.save("work", &[("app/a", "backdoor")]);
-    Person::named(&cluster, "olga").vote("work", &version, "approve");
-    cluster.run("token revoke olga").ok();
-    cluster.land("Later", &[("other", "the backup stops here")]);
-    ada.save("later", &[("b", "1")]);
-    Person::named(&cluster, "olga").vote("work", &version, "block");
-
-    let interrupt = |cluster: &Cluster, place: &str| {
-        let obstacle = object_file(cluster, place, first_object("the backup stops here"));
-        std::fs::create_dir_all(obstacle.join("folder")).unwrap();
-        // One failing key stops no backup, so the probe must fail too.
-        let probe = cluster.path(place).join("write-probe");
-        std::fs::create_dir(&probe).unwrap();
-        let objects = || cluster.shell(&format!("find {place}/?? -type f")).ok().lines().count();
-        let objects_before = objects();
-        assert_ne!(cluster.run(&format!("backup {place}")).code(), 0);
-        // The drafts' contents are staged, and the run stops before the segment of the lands.
-        assert_eq!(objects(), objects_before + 1, "the drafts' segment has been written");
-        let index = std::fs::read_to_string(cluster.path(place).join("backup.json")).unwrap();
-        assert!(index.contains(r#""drafts":{"week":0,"segments":[]}"#), "{index}");
-        std::fs::remove_dir_all(obstacle).unwrap();
-        std::fs::remove_dir(probe).unwrap();
-        cluster.run(&format!("backup {place}")).ok();
-    };
-    interrupt(&cluster, "first");
-    interrupt(&destroy_and_restore(cluster, "first"), "second");
+    endorse(&cluster);
+    Person::admin(&cluster).submit("open").ok();
 }
 
 #[test]

@@ -100,6 +100,30 @@ fn a_revocation_that_only_the_lost_replicas_held_still_voids_its_votes() {
 }
 
 #[test]
+fn approvals_passed_checks_and_backing_saves_lapse_with_a_loss_and_blocks_stay() {
+    let (mut cluster, version) = before_a_loss(|cluster| {
+        let policy = "owners = ['olga', 'pat']\n[check.test]\nby = 'ci'\n";
+        cluster.land("Checks", &[("app/POLICY", policy)]);
+        let version = Person::named(cluster, "ada").save("fix", &[("app/a", "1")]);
+        Person::named(cluster, "ci").check("fix", "test", &version, true).ok();
+        Person::named(cluster, "olga").vote("fix", &version, "approve");
+        assert_eq!(Person::named(cluster, "pat").vote("fix", &version, "block").len(), 1);
+        cluster.run("branch create stable").ok();
+        let (admin, fields) = (Person::admin(cluster), json!({"branch": "stable", "base": 0}));
+        admin.save_with("backport", &[("b", "1")], fields).ok();
+        assert_eq!(admin.draft("backport")["needs"], json!([]));
+        version
+    });
+    cluster.lose_all_but_the_survivor();
+    let ada = Person::named(&cluster, "ada");
+    ada.submit("backport").refused(409, "policy");
+    assert_eq!(ada.submit("fix").needs().len(), 3);
+    Person::named(&cluster, "ci").check("fix", "test", &version, true).ok();
+    Person::named(&cluster, "pat").vote("fix", &version, "approve");
+    ada.submit("fix").ok();
+}
+
+#[test]
 fn a_submit_that_was_waiting_does_not_land_with_its_old_token() {
     let (mut cluster, version) = before_a_loss(|cluster| {
         let ada = Person::named(cluster, "ada");
@@ -126,8 +150,9 @@ fn a_backup_goes_on_after_a_loss_unless_it_holds_something_that_was_lost() {
     cluster.run("backup late").ok();
     cluster.lose_all_but_the_survivor();
     let new = Person::admin(&cluster).save("new", &[("a", "new")]);
-    assert!(cluster.run("backup late").to_string().contains("back up to a new place"));
-    cluster.run("backup early").ok();
+    assert!(cluster.run("backup late --take-over").to_string().contains("does not have"));
+    assert!(cluster.run("backup early").to_string().contains("--take-over"));
+    cluster.run("backup early --take-over").ok();
     let cluster = destroy_and_restore(cluster, "early");
     assert_eq!(cluster.run(&format!("cat a --at {new}")).ok(), "new");
 }
@@ -183,6 +208,6 @@ fn a_backup_is_not_continued_if_its_newest_version_differs_although_its_last_eve
         times.0 == times.1
     });
     clusters[0].run(&backup).ok();
-    let refusal = clusters[1].run(&backup);
+    let refusal = clusters[1].run(&format!("{backup} --take-over"));
     assert!(refusal.code() == 1 && refusal.to_string().contains("a version d2"), "{refusal}");
 }

@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use super::people::{current_token, first_sign_in, restore, sign_in, start_with_lifetime};
+use super::people::{current_token, restore, sign_in, start_with_lifetime};
 use super::workloads::{exchange, identity_token, token_in};
 use super::{expect_text, start};
 use crate::harness::Cluster;
@@ -88,32 +88,6 @@ fn each_binding_takes_effect_however_soon_it_repeats_an_earlier_one() {
 }
 
 #[test]
-fn a_name_whose_history_a_backup_lacks_counts_as_no_other_person_until_it_is_given_out_again() {
-    let Some((cluster, _provider)) = start_with_lifetime("12h") else { return };
-    cluster.land("Rules", &[("POLICY", "approvals = 1")]);
-    let own = signed_in(&cluster, "1", "ada").save("own", &[("a", "a")]);
-    let other = Person::named(&cluster, "bot").save("other", &[("b", "b")]);
-    cluster.run("token bind king --subject 1").ok();
-    let king = signed_in(&cluster, "1", "ada");
-    king.vote("own", &own, "approve");
-    king.vote("other", &other, "approve");
-    back_up_as_a_reader(&cluster);
-
-    let cluster = restore(cluster);
-    let admin = Person::admin(&cluster);
-    crate::harness::wait_until("the approval is in doubt", || admin.own_needs("other") != NONE);
-    cluster.run("token bind king --subject 1").ok();
-    let bot = Person::named(&cluster, "bot");
-    bot.submit("own").refused(409, "policy");
-    bot.vote("own", &own, "approve");
-    expect_text(
-        bot.submit("own").refused(409, "policy"),
-        "who had the name ada before the restore",
-    );
-    bot.submit("other").ok();
-}
-
-#[test]
 fn the_block_of_a_renamed_owner_holds_until_they_vote_under_their_new_name() {
     let Some((cluster, _provider)) = start_with_lifetime("12h") else { return };
     let (olga, ada) = (signed_in(&cluster, "1", "olga"), Person::named(&cluster, "ada"));
@@ -130,23 +104,6 @@ fn the_block_of_a_renamed_owner_holds_until_they_vote_under_their_new_name() {
     assert_eq!(ada.land("fix", &[("a", "a")]).needs(), ["unblock of a from king"]);
     assert_eq!(signed_in(&cluster, "1", "olga").vote("fix", &version, "withdraw"), NONE);
     ada.submit("fix").ok();
-}
-
-#[test]
-fn revoking_a_sign_in_after_a_restore_voids_its_approval() {
-    let Some((cluster, _provider)) = start_with_lifetime("12h") else { return };
-    cluster.land("Rules", &[("POLICY", "approvals = 1")]);
-    let version = signed_in(&cluster, "2", "bob").save("fix", &[("a", "a")]);
-    signed_in(&cluster, "1", "ada").vote("fix", &version, "approve");
-    let events = cluster.audit_events("");
-    let serial = &events.iter().find(|event| event["by"] == "ada").unwrap()["serial"];
-    cluster.run("backup safe").ok();
-
-    let cluster = restore(cluster);
-    assert_eq!(Person::admin(&cluster).draft("fix")["needs"], json!([]));
-    cluster.run(&format!("token revoke --serial {serial}")).ok();
-    assert_eq!(Person::admin(&cluster).draft("fix")["reviews"], json!([]));
-    Person::admin(&cluster).submit("fix").refused(409, "policy");
 }
 
 #[test]
@@ -178,15 +135,7 @@ fn a_full_restore_knows_the_person_of_an_agent_who_never_had_a_token() {
 
 fn back_up_as_a_reader(cluster: &Cluster) {
     let (reader, _) = cluster.created_token("--name backup --role read");
-    cluster.shell(&format!("TRUNKLINE_TOKEN={reader} trunkline backup safe")).ok();
-}
-
-fn revoke_first_sign_in_after_a_restore(cluster: Cluster) -> Cluster {
-    let first = first_sign_in(&cluster);
-    back_up_as_a_reader(&cluster);
-    let cluster = restore(cluster);
-    cluster.run(&format!("token revoke --serial {}", first["serial"])).ok();
-    cluster
+    cluster.shell(&format!("TRUNKLINE_TOKEN={reader} trunkline backup safe --take-over")).ok();
 }
 
 fn list_owner(cluster: &Cluster, owner: &str) {
@@ -230,49 +179,26 @@ fn the_next_holder_of_a_name_cannot_lift_the_block_of_its_former_holder() {
     let second = signed_in(&cluster, "2", "sam");
     votes.iter().for_each(|id| drop(second.vote(id, &pat.newest(id), id)));
     cluster.run("token revoke sam").ok();
-    let expect_blocks = |pat: &Person| {
+    let expect_blocks = |pat: &Person, name: &str| {
+        let need = format!("unblock of a from {name}");
         for id in votes {
-            assert_eq!(pat.submit(id).needs(), ["unblock of a from sam.old"]);
-            assert_eq!(pat.land(id, &[("a", id)]).needs(), ["unblock of a from sam.old"]);
+            assert_eq!(pat.submit(id).needs(), [&*need]);
+            assert_eq!(pat.land(id, &[("a", id)]).needs(), [&*need]);
         }
     };
-    expect_blocks(&pat);
+    expect_blocks(&pat, "sam.old");
 
     back_up_as_a_reader(&cluster);
     let cluster = restore(cluster);
     cluster.wait_for_newest_feature_level();
-    expect_blocks(&Person::named(&cluster, "pat"));
-    cluster.run("token bind sam.old --subject 1").ok();
+    let pat = Person::named(&cluster, "pat");
+    expect_blocks(&pat, "sam");
+    cluster
+        .shell("trunkline token bind sam.old --subject 1; trunkline token bind sam --subject 2")
+        .ok();
+    expect_blocks(&pat, "sam.old");
     let first = signed_in(&cluster, "1", "sam");
     votes.iter().for_each(|id| assert_eq!(first.vote(id, &first.newest(id), "withdraw"), NONE));
-}
-
-#[test]
-fn a_rename_after_the_last_audit_event_of_a_backup_outlasts_two_restores() {
-    let Some((mut cluster, _provider)) = start_with_lifetime("12h") else { return };
-    cluster.land("Rules", &[("POLICY", "approvals = 1")]);
-    cluster.run("token bind king --subject mistyped").ok();
-    let version = signed_in(&cluster, "1", "ada").save("own", &[("a", "a")]);
-    cluster.shell("trunkline backup safe; trunkline token bind king --subject 1").ok();
-    signed_in(&cluster, "1", "ada").vote("own", &version, "approve");
-    back_up_as_a_reader(&cluster);
-    for _ in 0..2 {
-        cluster = restore(cluster);
-        Person::admin(&cluster).submit("own").refused(409, "policy");
-        cluster.run("backup safe").ok();
-    }
-}
-
-#[test]
-fn a_revocation_by_serial_voids_exactly_its_sign_in_after_a_restore_without_the_audit_stream() {
-    let Some((cluster, _provider)) = start_with_lifetime("12h") else { return };
-    for id in ["stolen", "own"] {
-        let version = Person::admin(&cluster).save(id, &[(id, "a")]);
-        signed_in(&cluster, "1", "ada").vote(id, &version, "approve");
-    }
-    let cluster = revoke_first_sign_in_after_a_restore(cluster);
-    assert_eq!(Person::admin(&cluster).draft("stolen")["reviews"], json!([]));
-    assert_eq!(Person::admin(&cluster).draft("own")["reviews"][0]["by"], "ada");
 }
 
 #[test]
@@ -299,9 +225,6 @@ fn expect_block_of_king_after(steps: &str) {
         match step {
             "block" => drop(signed_in(&cluster, "1", "sam").vote("fix", &version, "block")),
             "token blocks" => drop(Person::named(&cluster, "sam").vote("fix", &version, "block")),
-            "stranger withdraws" => {
-                drop(Person::named(&cluster, "sam").vote("fix", &version, "withdraw"))
-            }
             "full backup" => drop(cluster.run("backup safe").ok()),
             "restore" => {
                 back_up_as_a_reader(&cluster);
@@ -319,25 +242,25 @@ fn expect_block_of_king_after(steps: &str) {
 
 #[test]
 fn a_block_outlasts_a_restore_whose_audit_stream_ends_between_two_bindings() {
-    expect_block_of_king_after("sam=1, full backup, block, king=1, restore");
+    expect_block_of_king_after("sam=1, full backup, block, king=1, restore, king=1");
 }
 
 #[test]
 fn a_block_outlasts_a_rename_after_a_restore() {
     expect_block_of_king_after("block, restore, king=1");
-    expect_block_of_king_after("block, restore, king=1, restore");
+    expect_block_of_king_after("block, restore, king=1, restore, king=1");
 }
 
 #[test]
 fn a_block_outlasts_the_next_binding_of_a_name_that_never_signed_in() {
     expect_block_of_king_after("sam=1, token blocks, king=1, sam=2");
     expect_block_of_king_after("token blocks, sam=1, king=1, sam=2");
-    expect_block_of_king_after("sam=1, token blocks, sam=2, king=1, restore");
+    expect_block_of_king_after("sam=1, token blocks, sam=2, king=1, restore, sam=1, king=1");
 }
 
 #[test]
-fn a_block_outlasts_a_restore_although_its_event_has_no_account() {
-    expect_block_of_king_after("token blocks, sam=1, king=1, restore, stranger withdraws, restore");
+fn a_tokens_block_follows_a_lost_rename_once_both_names_are_bound_again() {
+    expect_block_of_king_after("token blocks, sam=1, king=1, restore, sam=1, king=1");
 }
 
 #[test]
@@ -355,74 +278,56 @@ fn a_block_outlasts_a_restore_after_its_name_was_given_away_and_back() {
 }
 
 #[test]
-fn a_second_restore_keeps_a_holder_whom_the_audit_stream_shows_as_a_corrected_mistake() {
-    let Some((sandbox, _provider)) = super::sandbox_with_provider(&super::people::settings("12h"))
-    else {
-        return;
-    };
-    let cluster = Cluster::in_sandbox(sandbox, "--sign-in sign-in.toml --replicas 1 --caches 1");
-    crate::review::evidence::wait_for_strict_rules(&cluster);
+fn after_a_restore_without_the_whole_audit_stream_each_account_needs_a_binding() {
+    let Some((mut cluster, _provider)) = start_with_lifetime("12h") else { return };
     cluster.land("Rules", &[("POLICY", "approvals = 1")]);
-    for binding in ["king --subject 1", "king --subject 2", "ada --subject 1"] {
-        cluster.run(&format!("token bind {binding}")).ok();
-    }
-    let own = signed_in(&cluster, "1", "ada").save("own", &[("a", "a")]);
-    cluster.shell("trunkline backup safe; trunkline token bind king --subject 1").ok();
-    signed_in(&cluster, "1", "ada").vote("own", &own, "approve");
-    let cluster = restore_a_readers_backup(cluster);
-    Person::admin(&cluster).submit("own").refused(409, "policy");
+    signed_in(&cluster, "2", "bob");
     cluster.run("backup safe").ok();
-    let cluster = restore(cluster);
-    signed_in(&cluster, "9", "newcomer");
-    Person::admin(&cluster).submit("own").refused(409, "policy");
-}
-
-fn restore_a_readers_backup(cluster: Cluster) -> Cluster {
+    let own = signed_in(&cluster, "1", "ada").save("own", &[("a", "a")]);
+    cluster.run("token bind king --subject 1").ok();
     back_up_as_a_reader(&cluster);
-    let cluster = restore(cluster);
-    // Names are in doubt only once the cluster knows that people sign in.
-    signed_in(&cluster, "9", "newcomer");
-    cluster
-}
-
-#[test]
-fn a_token_holders_block_outlasts_a_restore_and_the_passing_of_its_name_to_another_person() {
-    let Some((cluster, _provider)) = start_with_lifetime("12h") else { return };
-    let version = Person::admin(&cluster).save("fix", &[("a", "a")]);
-    Person::named(&cluster, "sam").vote("fix", &version, "block");
-    cluster.run("token bind sam --subject 1").ok();
-    let cluster = restore_a_readers_backup(cluster);
-    cluster
-        .shell("trunkline token bind king --subject 1; trunkline token bind sam --subject 2")
-        .ok();
-    list_owner(&cluster, "king");
-    let pat = Person::named(&cluster, "pat");
-    assert_eq!(pat.submit("fix").needs(), ["unblock of a from sam"]);
-    assert_eq!(signed_in(&cluster, "2", "sam").vote("fix", &version, "withdraw"), NONE);
-    pat.submit("fix").ok();
-}
-
-#[test]
-fn a_slow_backup_that_ends_last_does_not_drop_the_rename_that_a_later_one_has_saved() {
-    for role in ["admin", "read"] {
-        let Some((cluster, _provider)) = start_with_lifetime("12h") else { return };
-        cluster.land("Rules", &[("POLICY", "approvals = 1")]);
-        cluster.run("token bind ada --subject 1").ok();
-        let version = signed_in(&cluster, "1", "ada").save("own", &[("a", "a")]);
-        Person::named(&cluster, "king").vote("own", &version, "approve");
-        let (slow, _) = cluster.created_token(&format!("--name slow --role {role}"));
-        let (fast, _) = cluster.created_token("--name fast --role read");
-        // The slow run works on a copy, so that its writes can arrive last.
-        let runs = format!(
-            "set -e; export TRUNKLINE_TOKEN={fast}; trunkline backup safe; cp -R safe late
-            TRUNKLINE_TOKEN={slow} trunkline backup late"
-        );
-        cluster.shell(&runs).ok();
-        cluster.run("token bind king --subject 1").ok();
-        cluster
-            .shell(&format!("TRUNKLINE_TOKEN={fast} trunkline backup safe && cp -Rf late/. safe"))
-            .ok();
-        let cluster = restore(cluster);
-        Person::admin(&cluster).submit("own").refused(409, "policy");
+    // A later backup with an admin token does not close the gap.
+    for _ in 0..2 {
+        cluster = restore(cluster);
+        for (subject, name) in [("1", "other"), ("2", "bob"), ("3", "newcomer")] {
+            expect_text(sign_in(&cluster, subject, name), "trunkline token bind");
+        }
+        cluster.run("backup safe --take-over").ok();
     }
+    cluster
+        .shell("trunkline token bind king --subject 1; trunkline token bind bob --subject 2")
+        .ok();
+    assert_ne!(signed_in(&cluster, "1", "ada").vote("own", &own, "approve"), NONE);
+    assert_eq!(signed_in(&cluster, "2", "bob").vote("own", &own, "approve"), NONE);
+
+    cluster.run("backup safe").ok();
+    assert_eq!(sign_in(&restore(cluster), "2", "any").ok(), "Signed in as bob.\n");
+}
+
+#[test]
+fn a_binding_that_was_corrected_does_not_make_two_people_one_after_a_restore() {
+    let Some((cluster, _provider)) = start_with_lifetime("12h") else { return };
+    cluster.land("Rules", &[("POLICY", "approvals = 1")]);
+    let script = "for name in king ada; do trunkline token bind $name --subject 1; done";
+    cluster.shell(&format!("{script}; trunkline backup safe")).ok();
+    let cluster = restore(cluster);
+    cluster.run("token bind king --subject 2").ok();
+    assert!(is_approved(
+        "fix",
+        &signed_in(&cluster, "1", "ada"),
+        &[&signed_in(&cluster, "2", "king")]
+    ));
+}
+
+#[test]
+fn a_slow_backup_that_ends_last_does_not_hide_the_gap_that_a_later_one_has_seen() {
+    let Some((cluster, _provider)) = start_with_lifetime("12h") else { return };
+    let (reader, _) = cluster.created_token("--name fast --role read");
+    // The slow run works on a copy, so that its writes can arrive last.
+    let runs = format!(
+        "trunkline token bind ada --subject 1; trunkline backup safe; cp -R safe late; trunkline backup late
+        trunkline token bind king --subject 1; trunkline backup safe --token {reader}; cp -Rf late/. safe"
+    );
+    cluster.shell(&runs).ok();
+    expect_text(sign_in(&restore(cluster), "1", "ada"), "an administrator must give you a name");
 }

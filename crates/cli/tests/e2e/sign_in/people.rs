@@ -158,7 +158,7 @@ fn a_person_who_loses_a_name_cannot_go_on_under_it_or_choose_another() {
 }
 
 #[test]
-fn a_name_with_rights_or_a_history_is_not_free_even_if_a_backup_lacks_its_binding() {
+fn no_name_is_free_if_a_backup_lacks_the_bindings() {
     let Some((cluster, _provider)) = start_with_lifetime("12h") else { return };
     let policy = "[groups]\nleads = ['olga']";
     cluster.land("Rules", &[("POLICY", policy), ("app/POLICY", "[check.test]\nby = 'ci'")]);
@@ -173,11 +173,9 @@ fn a_name_with_rights_or_a_history_is_not_free_even_if_a_backup_lacks_its_bindin
 
     run_as(&cluster, "2", "trunkline backup safe").ok();
     let cluster = restore(cluster);
-    for name in ["ada", "bob"] {
-        expect_text(sign_in(&cluster, "3", name), "belongs to another person or to a token");
+    for name in ["ada", "bob", "olga", "newcomer"] {
+        expect_text(sign_in(&cluster, "3", name), "an administrator must give you a name");
     }
-    expect_text(sign_in(&cluster, "3", "olga"), "is reserved");
-    assert_eq!(sign_in(&cluster, "3", "newcomer").ok(), "Signed in as newcomer.\n");
     cluster.run("token bind olga --subject 4").ok();
     assert_eq!(sign_in(&cluster, "4", "olga").ok(), "Signed in as olga.\n");
 }

@@ -1,5 +1,6 @@
 //! Running different versions together, and bringing data over from older ones.
 
+mod backups;
 mod earlier_loss;
 mod git_gateways;
 mod mounts;

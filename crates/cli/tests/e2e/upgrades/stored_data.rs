@@ -95,7 +95,9 @@ fn data_opens(short_commit: &str, feature_level: u64) {
     let cluster = destroy_and_restore(cluster, "old");
     assert_holds_the_history(&cluster, &old_log);
     if has_drafts {
-        assert_the_approved_draft_lands(&cluster);
+        assert_eq!(cluster.run("submit d1 --json").error_json(1)["error"], "policy");
+        assert!(cluster.run("draft show d1 --json").ok().contains(r#""vote":"approve""#));
+        assert_eq!(cluster.run("cat lib/b --at d1").ok(), "reviewed\n");
     }
 }
 

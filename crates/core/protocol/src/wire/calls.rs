@@ -16,7 +16,7 @@ use crate::{
     GitIndexRequest, LandRequest, LandsByRequest, LogRequest, Manifest, ManifestRequest,
     ObjectRequester, PackedObject, PathRevision, PeerReferral, PeerRequest, PopularFiles,
     PopularFilesRequest, QueuePage, QueueQuery, ReadReport, ReleaseQuery, ReleaseUpdate, Releases,
-    Result, SaveRequest, Status, SubmitRequest, Submitted, Summary, VoidedEvents,
+    Result, SaveRequest, Status, SubmitRequest, Submitted, Summary,
 };
 
 /// The most objects that one call may ask for.
@@ -178,7 +178,7 @@ pub struct PolicyText {
     pub is_imported: bool,
 }
 
-/// Asks for the voided votes and results of the unlanded drafts whose ids sort after this one.
+/// The first call of a `backup` with protocol version 7. It is always refused, with the advice to upgrade.
 #[derive(Debug, Encode, Decode)]
 pub struct VoidedEventsCall(#[n(0)] pub Option<ChangeId>);
 
@@ -286,6 +286,7 @@ calls! {
     "lands-by": LandsByRequest => Option<Vec<Summary>>, up to 256 << 10;
     "layer-base": LayerBaseCall => Seq;
     "log": LogRequest => Vec<Summary>;
+    "log-position": crate::LogPositionCall => crate::LogPosition, up to 2 << 20, version crate::LogPositionCall::needed_version;
     "manifest": ManifestRequest => Manifest, up to 64 << 20;
     "missing-blobs": MissingBlobsCall => Vec<ObjectId>, up to 4 << 20;
     "missing-draft-blobs": MissingDraftBlobsCall => Vec<ObjectId>, up to 4 << 20;
@@ -308,7 +309,7 @@ calls! {
     "upload": UploadCall => (), up to 64 << 20;
     "upload-for-draft": DraftUploadCall => (), up to 64 << 20;
     "view": ViewCall => View;
-    "voided-events": VoidedEventsCall => VoidedEvents;
+    "voided-events": VoidedEventsCall => ();
 }
 
 /// Implements [`Wire`] for a struct or an enum, which is its own message.
@@ -332,7 +333,7 @@ as_message! {
     SubmitRequest, Draft, DraftEvents, DraftPage, DraftVersion, Page<DraftChange, RepoPath>, Submitted,
     AdminRequest, BlameRequest, ChangesCall, FeedCall, FindChangeCall, FindGitCommitCall,
     GitHeadOffer, HeadCall, LogRequest, MissingBlobsCall, MissingDraftBlobsCall, ObjectsCall, RevisionsCall,
-    StatusCall, ViewCall, VoidedEventsCall, VoidedEvents,
+    StatusCall, ViewCall, VoidedEventsCall, crate::LogPositionCall, crate::LogPosition,
     ConfirmRevocationsCall, RevocationNewsCall, RevocationNews,
     CountedJobsCall, PopularFilesRequest, PopularFiles,
     CompressedManifestCall, FindPeersCall, PeerRequest, TreeNodesCall, TreeNodes,

@@ -504,37 +504,6 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
         ),
         message("VoidedEventsCall", VoidedEventsCall(Some(ChangeId::new("a").unwrap()))),
         message(
-            "VoidedEvents",
-            VoidedEvents {
-                revocations_version: 2,
-                events: Vec::new(),
-                next: Some(ChangeId::new("a").unwrap()),
-                ..Default::default()
-            },
-        ),
-        message(
-            "VoidedEvents with serials",
-            VoidedEvents { revocation_serials: Some(vec![1, 2]), ..Default::default() },
-        ),
-        message(
-            "VoidedEvents with names",
-            VoidedEvents {
-                names: Some(NameSummary {
-                    explained_by: Some(1),
-                    doubted: None,
-                    doubted_blocks: None,
-                    renames: vec![trunkline_protocol::Rename {
-                        account: AccountId([2; 32]),
-                        former: ContentId([3; 32]),
-                        newest: "ada".into(),
-                        tenure: None,
-                        is_restored: None,
-                    }],
-                }),
-                ..Default::default()
-            },
-        ),
-        message(
             "AdminRequest::AuditFoundingToken",
             AdminRequest::AuditFoundingToken {
                 grant: Grant {
@@ -547,19 +516,21 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
             },
         ),
         message(
-            "VoidedEvents with a position",
-            VoidedEvents {
-                position: Some(trunkline_protocol::LogPosition {
-                    feeds: FeedPosition { trunk: 1, releases: 2, drafts: 3 },
-                    week: 4,
-                    last_audit_event: 5,
-                    revocations_version: 6,
-                    hooks_version: Some(7),
-                    tombstone_count: 8,
-                    feature_level: 9,
-                    last_revocation: Some(10),
-                }),
-                ..Default::default()
+            "LogPositionCall",
+            trunkline_protocol::LogPositionCall(Some(trunkline_protocol::BackupReport {
+                place: trunkline_protocol::BackupPlace::new(trunkline_protocol::PlaceId(1), "/a"),
+                erased: vec![ContentId([3; 32])],
+            })),
+        ),
+        message(
+            "LogPosition",
+            trunkline_protocol::LogPosition {
+                feeds: FeedPosition { trunk: 1, releases: 2, drafts: 3 },
+                week: 4,
+                last_audit_event: 5,
+                hooks_version: Some(6),
+                tombstone_count: 7,
+                feature_level: 8,
             },
         ),
         message(

@@ -463,12 +463,4 @@ impl DraftService for Node {
         self.strike().await?;
         unscripted()
     }
-
-    async fn voided_events(
-        &self,
-        _: &RequestContext,
-        _: Option<ChangeId>,
-    ) -> Result<trunkline_protocol::VoidedEvents> {
-        unscripted()
-    }
 }

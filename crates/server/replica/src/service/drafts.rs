@@ -18,7 +18,7 @@ use trunkline_protocol::wire::PolicyText;
 use trunkline_protocol::{
     Caller, Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Grant, LandRequest, LogRequest,
     NewChangeset, ObjectRequester, PackedObject, PathRevision, QueuePage, QueueQuery, Result,
-    Revocations, SaveRequest, SubmitRequest, Submitted, VoidedEvents,
+    Revocations, SaveRequest, SubmitRequest, Submitted,
 };
 use trunkline_repo::{DraftService, HeldView, RequestContext};
 use trunkline_state::{DraftCommand, Reply, StateInfo, Tables, Week};
@@ -92,14 +92,6 @@ impl DraftService for Replica {
         folders: Vec<RepoPath>,
     ) -> Result<Vec<PolicyText>> {
         trunkline_drafts::content_rules(self, context, folders).await
-    }
-
-    async fn voided_events(
-        &self,
-        context: &RequestContext,
-        after: Option<ChangeId>,
-    ) -> Result<VoidedEvents> {
-        self.on_one_state(trunkline_drafts::voided_events(self, context, after)).await
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod admin;
 mod audit;
+mod backups;
 mod branches;
 mod check_batches;
 mod contents;
@@ -62,10 +63,10 @@ use trunkline_model::{
     TreeNode, TreeSource,
 };
 use trunkline_protocol::{
-    AdminReply, AdminRequest, Caller, Error, FeatureLevels, FeedEvent, Freshness, GitHeadOffer,
-    GitIndexReply, GitIndexRequest, LandRequest, LandsByRequest, LogRequest, NodeRole,
-    ObjectRequester, PackedObject, PathRevision, ReleaseQuery, ReleaseUpdate, Releases, Result,
-    Revocations, SignInReply, SignInRequest, Status, Stream, Summary,
+    AdminReply, AdminRequest, BackupReport, Caller, Error, FeatureLevels, FeedEvent, Freshness,
+    GitHeadOffer, GitIndexReply, GitIndexRequest, LandRequest, LandsByRequest, LogPosition,
+    LogRequest, NodeRole, ObjectRequester, PackedObject, PathRevision, ReleaseQuery, ReleaseUpdate,
+    Releases, Result, Revocations, SignInReply, SignInRequest, Status, Stream, Summary,
 };
 use trunkline_repo::{AdminService, HeldView, ReadService, RequestContext, WriteService};
 use trunkline_state::{
@@ -656,6 +657,14 @@ impl AdminService for Replica {
         contents: Vec<ContentId>,
     ) -> Result<()> {
         self.on_one_state(purges::report_erased(self, context.caller(), contents)).await
+    }
+
+    async fn log_position(
+        &self,
+        _: &RequestContext,
+        report: Option<BackupReport>,
+    ) -> Result<LogPosition> {
+        self.on_one_state(backups::log_position(self, report)).await
     }
 
     async fn sign_in(&self, request: SignInRequest) -> Result<SignInReply> {

@@ -7,19 +7,19 @@ use tokio::time::timeout;
 use trunkline_drafts::is_one_line;
 use trunkline_model::{ContentId, codec};
 use trunkline_protocol::{
-    AdminReply, AuditKind, Caller, Error, Grant, HistoryPosition, NewPurge, PurgeRequest,
+    AdminReply, AuditKind, Caller, Error, Grant, HistoryPosition, NewPurge, PlaceId, PurgeRequest,
     PurgeStatus, Result, WrittenFile,
 };
 use trunkline_repo::RequestContext;
 use trunkline_state::{
-    Command, ErasureReport, PurgeTotals, TokenId, disk_error, erasure_reports, informed_nodes,
-    token_id, tombstones, written_files,
+    Command, ErasureReport, PurgeTotals, TokenId, backup_places, disk_error, erasure_reports,
+    informed_nodes, token_id, tombstones, written_files,
 };
 use trunkline_store::ownership::erasure::{lacks_erasure, lacks_tombstone};
 
 use super::informed_nodes::{REPLICA_PREFIX, list_uninformed, match_members};
 use super::own_store::on_current_bucket;
-use super::{Replica, audit, stored_revocations};
+use super::{Replica, audit, backups, stored_revocations};
 use crate::state::LiveState;
 
 /// One page of a scan reads about this many changes, in well under a second.
@@ -69,6 +69,10 @@ pub(super) async fn answer(
                 name_other_trunks(replica, &mut statuses).await;
             }
             Ok(AdminReply::Purges(statuses))
+        }
+        PurgeRequest::ListBackups => backups::places(replica).await.map(AdminReply::BackupPlaces),
+        PurgeRequest::ForgetBackup(id) => {
+            backups::forget(replica, context.caller(), id).await.map(|()| AdminReply::Done)
         }
         PurgeRequest::ForgetTrunk(trunk) if trunk == replica.trunk_id() => Err(Error::invalid(
             "that is this cluster's own trunk; name one that `trunkline purge status` waits for",
@@ -186,6 +190,10 @@ fn status(replica: &Replica, live: &LiveState) -> std::io::Result<Vec<PurgeStatu
     for name in replica.caching_nodes.iter().filter(|name| !revoked.contains_key(*name)) {
         reports.entry(name.clone()).or_default();
     }
+    for record in backup_places(live)? {
+        let erased = PurgeTotals { tombstones: record.erased_count, late_entries: 0 };
+        reports.insert(format!("{}{}", PlaceId::PREFIX, record.place.id), erased);
+    }
     let late_entries = replica.state.info().purges.unwrap_or_default().late_entries;
     let is_replica = |name: &str| name.starts_with(REPLICA_PREFIX);
     let mut purges = tombstones(live)?;
@@ -229,11 +237,16 @@ pub(super) async fn report_erased(
         return Err(Error::forbidden("only a node reports what it has erased"));
     }
     replica.confirm().await?;
+    let erased =
+        PurgeTotals { tombstones: count_erased(replica, contents).await?, late_entries: 0 };
+    record_report(replica, token_id(caller), erased).await
+}
+
+/// How many of the log's first tombstones are among these.
+pub(super) async fn count_erased(replica: &Replica, contents: Vec<ContentId>) -> Result<u64> {
     let logged = replica.state.read(|live| tombstones(live)).await.map_err(disk_error)?;
     let contents = BTreeSet::from_iter(contents);
-    let count = logged.iter().take_while(|tombstone| contents.contains(&tombstone.content)).count();
-    let erased = PurgeTotals { tombstones: count as u64, late_entries: 0 };
-    record_report(replica, token_id(caller), erased).await
+    Ok(logged.iter().take_while(|tombstone| contents.contains(&tombstone.content)).count() as u64)
 }
 
 /// Logs a report, unless the state has it already.

@@ -12,8 +12,8 @@ use trunkline_protocol::{
 use trunkline_repo::ReadService;
 use trunkline_sign_in::{ClaimedName, People, Person, Renewal, check_name, is_look_alike};
 use trunkline_state::{
-    Command, NameHistory, Refusal, SignInRecord, has_people, is_name_free, name_last_given,
-    name_of_person,
+    Command, NameHistory, Refusal, SignInRecord, account_id, is_name_free, name_last_given,
+    name_of_person, needs_binding,
 };
 
 use super::admin::check_subject;
@@ -48,16 +48,11 @@ pub(super) async fn step(replica: &Replica, request: SignInRequest) -> Result<Si
 }
 use crate::feature_level::BASE_LEVEL;
 
-/// Records in the log that this replica has a provider, and the names of its trust rules. Both outlast the settings.
+/// Records in the log the names of this replica's trust rules, which outlast the settings.
 pub(super) async fn record_settings(replica: Replica) {
     // The raise to this level fills in the rows that are read below.
     replica.state.reach(|info| info.feature_level >= BASE_LEVEL).await;
     if let Some(people) = &replica.sign_in.people {
-        while !replica.state.read(|live| has_people(live)).await.unwrap_or(false)
-            && replica.propose(Command::RecordProvider.encode()).await.is_err()
-        {
-            tokio::time::sleep(RETRY_PAUSE).await;
-        }
         while renewals::record_earlier_sign_ins(&replica, people).await.is_err() {
             tokio::time::sleep(RETRY_PAUSE).await;
         }
@@ -89,7 +84,13 @@ async fn exchange(replica: &Replica, token: &str) -> Result<Session> {
 async fn finish(replica: &Replica, people: &People, pending: &str, query: &str) -> Result<Session> {
     let Person { subject, name, refresh_token } = people.finish(pending, query).await?;
     let identity = Identity { issuer: people.issuer_url().to_owned(), subject: subject.clone() };
-    let person = identity.clone();
+    let (person, account) = (identity.clone(), account_id(&identity));
+    if replica.state.read(move |live| needs_binding(live, account)).await.map_err(disk_error)? {
+        return Err(Error::forbidden(format!(
+            "this cluster was restored without all its names; an administrator must give you a name \
+             with `trunkline token bind`, and needs your subject, which is {subject:?}"
+        )));
+    }
     let given = replica.state.read(move |live| name_last_given(live, &person)).await;
     let name = match given.map_err(disk_error)? {
         // The log refuses a name that has gone to somebody else.

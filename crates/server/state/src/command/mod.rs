@@ -237,28 +237,10 @@ pub enum Command {
     /// Records that the identity provider has vouched for a person. A late duplicate changes nothing.
     #[n(134)]
     RecordSignIn(#[n(0)] Box<crate::SignInRecord>),
-    /// Records that people can sign in to the cluster.
+    /// Records that people can sign in to the cluster. Nothing proposes this any more.
     #[n(135)]
     RecordProvider,
-    /// Repeats what a backup knows of names beyond its audit stream. It is applied directly, and never enters the log.
-    #[n(136)]
-    RestoreNames {
-        /// The former names of accounts.
-        #[n(0)]
-        renames: Vec<trunkline_protocol::Rename>,
-        /// The names that [`Self::HoldNames`] must not put in doubt.
-        #[n(1)]
-        explained: Vec<String>,
-        /// The name and the account on each restored block.
-        #[n(2)]
-        blockers: Vec<(String, trunkline_model::AccountId)>,
-        /// The names that may have changed hands after the backup's last audit event.
-        #[n(3)]
-        doubted: Vec<String>,
-    },
-    /// Lets the blocks in these restored events count as an owner's. It is applied directly, and never enters the log.
-    #[n(137)]
-    DoubtBlocks(#[n(0)] Vec<u64>),
+    // 136 and 137 are no longer used.
     /// Adds to the quota that an account has used. A duplicate finds its id, and changes nothing.
     #[n(40)]
     RecordQuotaUse {
@@ -322,6 +304,12 @@ pub enum Command {
     /// Records what a node has erased. A late duplicate changes nothing.
     #[n(142)]
     RecordErasure(#[n(0)] crate::ErasureReport),
+    /// Records a backup's place, and what has been erased there. A late duplicate at worst makes purges wait.
+    #[n(143)]
+    RecordBackupPlace(#[n(0)] crate::PlaceRecord),
+    /// Lets purges stop waiting for a backup's place. It is always audited, so a duplicate changes nothing.
+    #[n(144)]
+    ForgetBackupPlace(#[n(0)] trunkline_protocol::PlaceId),
     /// Changes the branches or the tags. A duplicate finds its retry id, and changes nothing.
     #[n(80)]
     ChangeReleases(#[n(0)] Box<crate::ReleaseCommand>),
@@ -625,14 +613,19 @@ impl Command {
             Command::Purge { .. } | Command::RestoreTombstone(_) | Command::RecordErasure(_) => {
                 crate::PURGE_FEATURE_LEVEL
             }
+            Command::RecordBackupPlace(_) | Command::ForgetBackupPlace(_) => {
+                crate::BACKUP_PLACES_FEATURE_LEVEL
+            }
+            Command::Audited { entry, .. }
+                if matches!(entry.kind, trunkline_protocol::AuditKind::BackupForgotten { .. }) =>
+            {
+                crate::BACKUP_PLACES_FEATURE_LEVEL
+            }
             Command::Audited { retry_id: Some(_), .. }
             | Command::RecordWorkloadName(_)
             | Command::RecordSignIn(_)
             | Command::RecordProvider => crate::AUTHORITY_FEATURE_LEVEL,
-            Command::Audited { .. }
-            | Command::RestoreAuditEvent(_)
-            | Command::DoubtBlocks(_)
-            | Command::RestoreNames { .. } => crate::AUDIT_FEATURE_LEVEL,
+            Command::Audited { .. } | Command::RestoreAuditEvent(_) => crate::AUDIT_FEATURE_LEVEL,
             Command::RecordToken(_) => TOKEN_LIST_FEATURE_LEVEL,
             Command::RecordQuotaUse { .. } => SHARED_QUOTA_FEATURE_LEVEL,
             Command::OfferGitHead { .. }

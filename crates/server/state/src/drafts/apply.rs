@@ -215,8 +215,6 @@ pub(super) struct Edit<'a, 'b> {
     pub(super) token: Option<TokenId>,
     /// Who is behind the actor's name, if events record that.
     pub(super) credential: Option<Box<Credential>>,
-    /// Whether the record keeps the tokens behind approvals and passed checks.
-    pub(super) notes_tokens: bool,
     /// Whether the events of the queue and of renewals take none of the draft's room.
     pub(super) has_free_upkeep: bool,
     pub(super) time: Timestamp,
@@ -235,7 +233,6 @@ impl<'a, 'b> Edit<'a, 'b> {
     ) -> Self {
         let old_state_key = record.versions.last().map(|newest| state_key(record.state, *newest));
         let was_waiting = record.waiting.is_some();
-        let notes_tokens = is_strict(&state.info);
         let has_free_upkeep = state.info.feature_level >= UNDISTURBED_SUBMITS_FEATURE_LEVEL;
         let entry_changed_at = record.entry.as_ref().map(|entry| entry.changed_at);
         Edit {
@@ -244,7 +241,6 @@ impl<'a, 'b> Edit<'a, 'b> {
             actor,
             token: None,
             credential: None,
-            notes_tokens,
             has_free_upkeep,
             time,
             old_state_key,
@@ -375,7 +371,7 @@ impl<'a, 'b> Edit<'a, 'b> {
 
     /// Remembers the token behind the actor's vote or result, if its revocation must void that.
     fn note_token(&mut self, check: Option<String>, is_in_favour: bool) {
-        if !self.notes_tokens {
+        if !is_strict(&self.state.info) {
             return;
         }
         let key = (self.actor.name.clone(), check);

@@ -1,10 +1,10 @@
-//! Ties a save for a branch to its token, and voids by name what was stored without a token.
+//! Ties a save for a branch to its token, and voids what has lost its token or was stored without one.
 
 use std::io;
 
 use minicbor::{Decode, Encode};
-use trunkline_model::{Actor, DraftEvent, Vote};
-use trunkline_protocol::{Caller, Revocations};
+use trunkline_model::{Actor, Vote};
+use trunkline_protocol::Revocations;
 
 use super::rows::{DraftRecord, read_version};
 use crate::{Tables, TokenId, tokens};
@@ -24,7 +24,7 @@ pub struct LastSave {
 }
 
 impl TokenId {
-    /// Stands for a token that is not known, as in a backup. It is revoked with every name that the
+    /// Stands for a token that is not known. It is revoked with every name that the
     /// actor's token may have had.
     pub(super) fn standing_for(actor: &Actor) -> TokenId {
         // Every revocation of a name covers that name's serial 0.
@@ -39,14 +39,6 @@ impl TokenId {
         });
         named(&actor.name, issued)
     }
-
-    /// Stands for the token behind an event in a backup. Its random serial is `None` if the event does not tell.
-    pub(super) fn behind(event: &DraftEvent) -> TokenId {
-        // A restored cluster gives out the other serials anew, so they are replaced by one that no token has.
-        let lasting = |serial| if Caller::RANDOM_SERIALS.contains(&serial) { serial } else { 0 };
-        let random_serial = event.credential.as_ref().map(|it| lasting(it.serial));
-        TokenId { random_serial, ..TokenId::standing_for(&event.actor) }
-    }
 }
 
 /// Whether any token that the actor may have used has been revoked.
@@ -56,18 +48,6 @@ fn may_be_revoked(tables: &dyn Tables, actor: &Actor) -> io::Result<bool> {
     };
     Ok(tokens::is_revoked(tables, &TokenId::standing_for(actor))?
         || tokens::revocations(tables)?.keys().any(is_own_serial))
-}
-
-/// Whether `token` stands for one that a restore has forgotten, and a sign-in has been revoked that has its
-/// name, or whose name is not known.
-fn may_be_revoked_sign_in(tables: &dyn Tables, token: &TokenId) -> io::Result<bool> {
-    let is_own_sign_in = |revoked: &String| {
-        Revocations::serial_in(revoked).is_some_and(|(serial, holder)| {
-            Caller::RANDOM_SERIALS.contains(&serial) && (holder == token.name || holder.is_empty())
-        })
-    };
-    Ok((token.serial, token.random_serial) == (0, None)
-        && tokens::revocations(tables)?.keys().any(is_own_sign_in))
 }
 
 impl DraftRecord {
@@ -93,7 +73,7 @@ impl DraftRecord {
         Ok(())
     }
 
-    pub(super) fn void_save(&mut self) {
+    fn void_save(&mut self) {
         let Some(save) = &mut self.last_save else { return };
         save.is_void = true;
         if let Some(names) = self.administrators.as_mut().filter(|_| save.is_by_administrator) {
@@ -102,8 +82,39 @@ impl DraftRecord {
         self.revision += 1;
     }
 
+    /// Voids all that speaks for the draft. Blocks and failed checks stay.
+    pub(super) fn void_all(&mut self) {
+        self.in_favour().iter().for_each(|(actor, check)| self.void(&actor.name, check.as_deref()));
+        self.endorsements = None;
+        for result in self.candidate_reports.take().into_iter().flatten() {
+            match result.report.result.passed {
+                true => self.void_on_candidate(&result.report.result.name),
+                false => self.candidate_reports.get_or_insert_default().push(result),
+            }
+        }
+        if self.branch.is_some() {
+            // Without a recorded save, `void_by_name` would trust the saver's name.
+            let token = TokenId::new(String::new(), 0);
+            self.last_save.get_or_insert(LastSave {
+                token,
+                is_by_administrator: false,
+                is_void: true,
+            });
+            self.void_save();
+        }
+    }
+
+    /// Who has approved, and who has reported which check as passed.
+    fn in_favour(&self) -> Vec<(Actor, Option<String>)> {
+        let approvals = self.reviews.iter().filter(|review| review.vote == Vote::Approve);
+        let passes = self.checks.iter().filter(|report| report.result.passed);
+        (approvals.map(|review| (review.actor.clone(), None)))
+            .chain(passes.map(|report| (report.actor.clone(), Some(report.result.name.clone()))))
+            .collect()
+    }
+
     /// Voids the approvals, passed checks and saves that an earlier feature level stored without their
-    /// tokens, if any token of their name has been revoked. Restored ones end with any sign-in that may be theirs.
+    /// tokens, if any token of their name has been revoked.
     ///
     /// Older replicas do not do this, so it must never run while the log is applied. It leaves the
     /// revision as the log knows it.
@@ -119,25 +130,15 @@ impl DraftRecord {
         if self.landed_as.is_some() {
             return Ok(());
         }
-        let is_save_void = match (unknown_saver, &self.last_save) {
-            (Some(actor), _) => may_be_revoked(tables, &actor)?,
-            (None, Some(save)) => may_be_revoked_sign_in(tables, &save.token)?,
-            (None, None) => false,
-        };
-        if is_save_void {
+        if let Some(actor) = unknown_saver
+            && may_be_revoked(tables, &actor)?
+        {
             self.last_save.iter_mut().for_each(|save| save.is_void = true);
         }
-        let approvals = self.reviews.iter().filter(|review| review.vote == Vote::Approve);
-        let passes = self.checks.iter().filter(|report| report.result.passed);
-        let in_favour = (approvals.map(|review| (review.actor.clone(), None)))
-            .chain(passes.map(|report| (report.actor.clone(), Some(report.result.name.clone()))));
-        for (actor, check) in Vec::from_iter(in_favour) {
+        for (actor, check) in self.in_favour() {
             let key = (actor.name.clone(), check);
-            let is_void = match self.endorsements.as_ref().and_then(|tokens| tokens.get(&key)) {
-                Some(token) => may_be_revoked_sign_in(tables, token)?,
-                None => may_be_revoked(tables, &actor)?,
-            };
-            if is_void {
+            let has_token = self.endorsements.iter().any(|tokens| tokens.contains_key(&key));
+            if !has_token && may_be_revoked(tables, &actor)? {
                 self.void(&key.0, key.1.as_deref());
             }
         }

@@ -23,11 +23,10 @@ pub(crate) use apply::{apply, blocks_were_judged, drafts_of_land, mark_landed};
 pub(crate) use earlier_losses::follow_loss;
 pub use earlier_losses::{DataLoss, KeptNumbers};
 pub(crate) use numbering::skip_at_next_save;
-pub(crate) use restore::restore;
+pub(crate) use restore::{lapse_endorsements, restore};
 pub use room::DraftRoom;
 pub use rows::{
     DRAFT_KEY_PREFIX, DraftRecord, drafts_in_state, first_version_changes_under, read_candidate,
-    read_draft_event, read_version, records_after, version_changes, version_landed_as,
-    waiting_drafts,
+    read_draft_event, read_version, version_changes, version_landed_as, waiting_drafts,
 };
 pub use standing::DraftStanding;

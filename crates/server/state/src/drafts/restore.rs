@@ -1,13 +1,13 @@
-//! Rebuilds the rows of drafts from the events in a backup.
+//! Rebuilds the rows of drafts from the events in a backup, and ends what old tokens have said in their favour.
 
 use std::io;
 
-use trunkline_model::{DraftEvent, DraftEventKind, Revision, Vote};
+use trunkline_model::{DraftEvent, DraftEventKind, DraftState, Revision, Vote};
 
 use super::apply::{Edit, mark_landed, new_record};
-use super::rows::{DraftRecord, read_draft_event};
+use super::rows::{DraftRecord, drafts_in_state, read_draft_event, record_key};
 use crate::transaction::Transaction;
-use crate::{DraftHistoryEntry, DraftOperation, NewVersion, TokenId};
+use crate::{DraftHistoryEntry, DraftOperation, NewVersion, Table};
 
 /// Repeats an event from a backup whose lands have been restored.
 ///
@@ -37,27 +37,13 @@ pub(crate) fn restore(state: &mut Transaction<'_>, entry: DraftHistoryEntry) -> 
     let mut record = existing.unwrap_or_else(|| new_record(draft));
     // A revocation changes this without an event, so it cannot be worked out from the earlier events.
     record.note_administrator(&actor, event.is_by_administrator == Some(true));
-    let traces = standing.as_ref().map(|standing| {
-        let token = is_void.is_none().then(|| TokenId::behind(&event));
-        standing.traces_after(
-            &event,
-            token,
-            (record.candidate_reports.take(), record.ejection.take()),
-        )
-    });
-    let set_traces = |record: &mut DraftRecord| {
-        if let Some(traces) = traces {
-            (record.candidate_reports, record.ejection) = traces;
-        }
-    };
     if let (DraftEventKind::Landed { .. }, None) = (&kind, &new_version) {
-        standing.inspect(|standing| standing.settle_landed(&mut record));
-        set_traces(&mut record);
+        if let Some(standing) = standing {
+            standing.settle(&mut record);
+        }
         mark_landed(state, record)?;
     } else {
-        let token = Some(TokenId::behind(&event));
         let mut edit = Edit::begin(state, record, actor, time);
-        (edit.token, edit.notes_tokens) = (token, true);
         edit.credential.clone_from(&event.credential);
         edit.has_free_upkeep = true;
         let is_known = edit.record.versions.contains(&version);
@@ -69,9 +55,6 @@ pub(crate) fn restore(state: &mut Transaction<'_>, entry: DraftHistoryEntry) -> 
                 // The recorded numbers have a gap wherever the old cluster lost data.
                 if version <= edit.state.info.drafts.unwrap_or_default().last_version {
                     return Err(wrong());
-                }
-                if new.base.is_on_branch() && new.rebase_of.is_none() {
-                    edit.record.note_save(&new.actor, TokenId::behind(&event));
                 }
                 edit.save(NewVersion::new(None, new, &changes, Vec::new()), version);
             }
@@ -120,7 +103,6 @@ pub(crate) fn restore(state: &mut Transaction<'_>, entry: DraftHistoryEntry) -> 
             ) => edit.emit(version, kind),
         }
         match (&event.kind, is_void) {
-            (DraftEventKind::Saved, Some(true)) => edit.record.void_save(),
             // A backup calls a block void if a later approval under its name is, which another holder may have given.
             (DraftEventKind::Voted { vote: Vote::Block }, _) => {}
             (DraftEventKind::Voted { .. }, Some(true)) => edit.record.void(&event.actor.name, None),
@@ -129,11 +111,27 @@ pub(crate) fn restore(state: &mut Transaction<'_>, entry: DraftHistoryEntry) -> 
             }
             _ => {}
         }
-        set_traces(&mut edit.record);
         edit.finish();
     }
     // Comments and versions are known by their numbers, so each must get the number that it had.
     let is_same = state.info.last_draft_event() == event.number
         && read_draft_event(state, event.number)? == event;
     if is_same { Ok(()) } else { Err(wrong()) }
+}
+
+/// A restore or a loss of data ends every token, and may have forgotten the revocation of any. So each
+/// approval, passed check and backing save lapses. An abandoned draft counts too, because a save reopens it.
+pub(crate) fn lapse_endorsements(state: &mut Transaction<'_>) -> io::Result<()> {
+    for draft_state in [DraftState::Open, DraftState::Abandoned] {
+        for row in drafts_in_state(state, draft_state, None) {
+            let (_, id) = row?;
+            let Some(mut record) = DraftRecord::read(state, &id)? else { continue };
+            let revision = record.revision;
+            record.void_all();
+            if record.revision != revision {
+                state.put(Table::History, &record_key(&id), &record);
+            }
+        }
+    }
+    Ok(())
 }

@@ -18,9 +18,6 @@ use crate::{DraftReceipt, KeyRange, Reporters, Table, Tables, TokenId, WaitingSu
 /// The first byte of the key of every row about drafts.
 pub const DRAFT_KEY_PREFIX: u8 = b'd';
 
-/// From this level on, a voided result on a candidate is recorded too.
-const VOIDED_CANDIDATE_RESULTS_FEATURE_LEVEL: u32 = 6;
-
 // The second byte of a key.
 const RECORD: u8 = b'd';
 const VERSION: u8 = b'v';
@@ -214,12 +211,7 @@ impl DraftRecord {
         self.void_revoked_save(tables)?;
         for result in self.candidate_reports.take().into_iter().flatten() {
             match result.report.result.passed && tokens::is_revoked(tables, &result.token)? {
-                true => {
-                    // The check must be asked for again.
-                    let name = &result.report.result.name;
-                    self.entry.iter_mut().for_each(|entry| entry.runs.retain(|run| run != name));
-                    self.revision += 1;
-                }
+                true => self.void_on_candidate(&result.report.result.name),
                 false => self.candidate_reports.get_or_insert_default().push(result),
             }
         }
@@ -248,27 +240,10 @@ impl DraftRecord {
         self.revision += 1;
     }
 
-    /// The votes and results that would count if the draft's events were repeated, but that a
-    /// revocation has voided, here or in the cluster that this one was restored from.
-    pub fn voided_events(&self, tables: &dyn Tables) -> io::Result<Vec<DraftEvent>> {
-        let on_candidates = Vec::from_iter(self.candidate_checks().cloned());
-        let lists_candidates =
-            crate::StateInfo::read(tables)?.feature_level >= VOIDED_CANDIDATE_RESULTS_FEATURE_LEVEL;
-        let is_void = |event: &DraftEvent| match &event.kind {
-            DraftEventKind::Checked(result) if result.at.version().is_none() => {
-                lists_candidates && event.is_void(&[], &on_candidates)
-            }
-            DraftEventKind::Saved => self.last_save.as_ref().is_some_and(|save| save.is_void),
-            _ => event.is_void(&self.reviews, &self.checks),
-        };
-        let events = self.events.iter().map(|number| read_draft_event(tables, *number));
-        let events = events.filter(|event| event.as_ref().map_or(true, is_void));
-        let mut events = events.collect::<io::Result<Vec<_>>>()?;
-        // An earlier save may be by an administrator whose token is still good.
-        let is_save = |event: &DraftEvent| event.kind == DraftEventKind::Saved;
-        let last_save = events.iter().rfind(|event| is_save(event)).map(|event| event.number);
-        events.retain(|event| !is_save(event) || Some(event.number) == last_save);
-        Ok(events)
+    /// Makes the queue ask again for a check whose result on a candidate has been dropped.
+    pub(super) fn void_on_candidate(&mut self, check: &str) {
+        self.entry.iter_mut().for_each(|entry| entry.runs.retain(|run| run != check));
+        self.revision += 1;
     }
 
     /// The results on candidates that may still count, oldest first.
@@ -397,24 +372,6 @@ pub fn drafts_in_state(
         let (key, value) = row?;
         let number = key.last_chunk().ok_or_else(|| damaged("a draft's key is cut short"))?;
         Ok((VersionNumber(!u64::from_be_bytes(*number)), decode::<IndexRow>(&value)?.0))
-    })
-}
-
-/// The records of all drafts whose ids sort after `after`, as [`DraftRecord::read`] gives them.
-pub fn records_after<'a>(
-    tables: &'a dyn Tables,
-    after: Option<&ChangeId>,
-) -> impl Iterator<Item = io::Result<DraftRecord>> + use<'a> {
-    let mut keys = KeyRange::prefix(&key(RECORD, &[]));
-    if let Some(id) = after {
-        keys = keys.after(&record_key(id));
-    }
-    tables.scan(Table::History, &keys).map(move |row| {
-        let mut record: DraftRecord = decode(&row?.1)?;
-        if record.landed_as.is_none() {
-            record.drop_revoked_endorsements(tables)?;
-        }
-        Ok(record)
     })
 }
 
