@@ -69,7 +69,7 @@ class Colleague:
         self.discard_unlanded_work()
 
     def discard_unlanded_work(self) -> None:
-        """A rename to an ignored name is refused, and any rename may conflict with the late land of a killed command."""
+        """A rename may conflict with the late land of a killed command, and one to an ignored name leaves that file behind."""
         if self.copy.json("status").get("unfinished_pull"):
             self.copy("pull", "--abort")
         if self.copy.json("status")["commits"]:

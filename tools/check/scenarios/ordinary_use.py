@@ -69,12 +69,10 @@ def move_a_folder_with_ignored_files(actor: Actor) -> None:
     with actor.copy() as work:
         work.write({"old/logs/edited.log": (edited := numbered(l3="edited")), "old/logs/untracked.log": "output\n"})
         (work.top / "old").rename(work.top / "new")
-        code, said = work.attempt("land", "-m", "Move")
-        if code:  # The command may instead name the files, and leave the choice to the user.
-            named = [name for name in ("edited.log", "same.log") if f"new/logs/{name}" in said["message"]]
-            work.do("track", *(work.top / "new/logs" / name for name in named))
-            work.do("land", "-m", "Move")
-    wanted = {".gitignore": rule + "\n", "new/parser.c": numbered(), "new/logs/edited.log": edited, "new/logs/same.log": "same\n"}
+        # A file that has moved to an ignored name is deleted, unless the user tracks that name.
+        work.do("track", work.top / "new/logs/edited.log")
+        work.do("land", "-m", "Move")
+    wanted = {".gitignore": rule + "\n", "new/parser.c": numbered(), "new/logs/edited.log": edited}
     landed = actor.trunk()
     wrong = sorted(path for path in landed | wanted if landed.get(path) != wanted.get(path))
     actor.observe(

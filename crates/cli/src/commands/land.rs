@@ -60,6 +60,7 @@ pub fn run(context: &Context, args: Args) -> Result {
     let conditions = LandConditions { unchanged, override_reason: args.override_reason };
     let mut landed = working_copy.land_with(message.as_deref(), conditions.clone());
     current.note_paths("New files in this commit:", working_copy.just_added())?;
+    current.note_paths("Deleted files in this commit:", working_copy.just_deleted())?;
     let mut pull_count = 0;
     while args.pull && pull_count < PULLS_MAX && is_conflict(&landed) {
         // Writers that keep colliding on one file would otherwise all come back at the same moment.
@@ -70,12 +71,16 @@ pub fn run(context: &Context, args: Args) -> Result {
     if pull_count > 0 {
         current.note_followed(&working_copy);
     }
+    let has_given_up = args.pull && is_conflict(&landed);
     let landed = landed.map_err(CommandError::from);
     current.note_displaced(working_copy.just_displaced());
     let LandOutcome { seq, commit_count, base_move } =
         landed.map_err(|error| match working_copy.land_status() {
             LandStatus::Unanswered => error
                 .hint("it may have landed; run `trunkline land` again, which lands it only once"),
+            _ if has_given_up => error.hint(
+                "others keep changing these files; run `trunkline draft save` and `trunkline submit --wait`, and the merge queue lands your change in its turn",
+            ),
             _ if error.code() == Some(ErrorCode::Policy) => {
                 error.hint("your commits are still in this working copy")
             }

@@ -14,10 +14,7 @@ use crate::error::Result;
 use crate::named_revision::NamedRevision;
 use crate::render::named;
 use crate::ui::Ui;
-use crate::working_copy::{
-    CurrentWorkingCopy, commit_json, commit_line, doubtful_move_hints, doubtful_move_line,
-    paths_json, stopped_at,
-};
+use crate::working_copy::{CurrentWorkingCopy, commit_json, commit_line, paths_json, stopped_at};
 
 /// Show your local commits and uncommitted changes
 ///
@@ -35,15 +32,8 @@ pub struct Args {
 pub fn run(context: &Context, args: Args) -> Result {
     let (ui, current) = (&context.ui, CurrentWorkingCopy::here(context)?);
     let working_copy = current.open_to_read()?;
-    let WorkingCopyStatus {
-        edits,
-        unresolved,
-        resolutions,
-        filled_links,
-        nested,
-        lacks_rules,
-        doubtful_moves,
-    } = working_copy.status(&current.select_known(&working_copy, &args.paths)?)?;
+    let WorkingCopyStatus { edits, unresolved, resolutions, filled_links, nested, lacks_rules } =
+        working_copy.status(&current.select_known(&working_copy, &args.paths)?)?;
     let (base, revision) = (working_copy.origin().base, working_copy.origin().revision());
     let named = NamedRevision::new(revision, working_copy.origin().branch.as_ref());
     let draft = |commit: &NewChangeset| working_copy.draft_status(commit);
@@ -57,10 +47,6 @@ pub fn run(context: &Context, args: Args) -> Result {
         ui.note("warning: a `.gitignore` cannot be fetched, so ignored files may show as added");
     }
     let shown = current.path_writer()?;
-    for moved in &doubtful_moves {
-        ui.note(format_args!("warning: {}", doubtful_move_line(moved, &shown)));
-    }
-    doubtful_move_hints(&doubtful_moves).into_iter().for_each(|hint| ui.note(hint));
     working_copy.unlock()?;
     let is_cut_short =
         matches!(working_copy.land_status(), LandStatus::Unanswered | LandStatus::Acknowledged(_));

@@ -30,8 +30,8 @@ pub use host::NodeHost;
 pub use once::end_conflicts_once;
 pub use paths::{from_here, locate, select};
 pub use report::{
-    command_text, commit_json, commit_line, conflicts, doubtful_move_hints, doubtful_move_line,
-    path_text, paths_json, print_patch, stopped_at, take_command,
+    command_text, commit_json, commit_line, conflicts, path_text, paths_json, print_patch,
+    stopped_at, take_command,
 };
 
 /// The root of the working copy that holds the current folder, even if that is a mount that has died.
@@ -303,7 +303,7 @@ impl<'a> CurrentWorkingCopy<'a> {
             }
             Ok(())
         };
-        let title = "warning: after a pull or a move, a `.gitignore` now hides these new files:";
+        let title = "warning: a command has brought a `.gitignore` that hides these new files:";
         warn(title, working_copy.newly_ignored()?, NEWLY_IGNORED_HINT)?;
         let title = "warning: these files have lost their ignore rule, and stay hidden:";
         warn(title, working_copy.formerly_ignored()?, FORMERLY_IGNORED_HINT)

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use trunkline_model::{ChangeId, Layer, RepoPath};
 use trunkline_protocol::{ErrorCode, NewChangeset};
 use trunkline_working_copy::{
-    Command, DoubtfulMove, Error, LaterChange, NeededConversion, Origin, UnfinishedPull, short_id,
+    Command, Error, LaterChange, NeededConversion, Origin, UnfinishedPull, short_id,
 };
 
 use crate::error::{CommandError, Result};
@@ -109,31 +109,6 @@ pub fn take_command(id: &ChangeId) -> String {
     format!("trunkline draft take {separator}{}", shlex::try_quote(&id).unwrap_or_default())
 }
 
-/// Says what is in doubt about a move, with paths as `shown` writes them.
-pub fn doubtful_move_line(moved: &DoubtfulMove, shown: impl Fn(&RepoPath) -> String) -> String {
-    match moved {
-        DoubtfulMove::NowIgnored { from, to } => {
-            format!("{} is gone, and {} is ignored", shown(from), shown(to))
-        }
-        DoubtfulMove::NoLongerIgnored { from, to } => {
-            format!("{} counts as new, but was ignored as {}", shown(to), shown(from))
-        }
-    }
-}
-
-/// How to decide about these moves.
-pub fn doubtful_move_hints(moves: &[DoubtfulMove]) -> BTreeSet<&'static str> {
-    let hint = |moved: &DoubtfulMove| match moved {
-        DoubtfulMove::NowIgnored { .. } => {
-            "keep a moved file with `trunkline track NEW_PATH`, or confirm its deletion with `trunkline commit -m MESSAGE OLD_PATH`"
-        }
-        DoubtfulMove::NoLongerIgnored { .. } => {
-            "name the new file in a `.gitignore`, or confirm it with `trunkline commit -m MESSAGE NEW_PATH`"
-        }
-    };
-    moves.iter().map(hint).collect()
-}
-
 fn unconverted(
     message: String,
     files: &[(RepoPath, NeededConversion)],
@@ -216,7 +191,6 @@ impl From<Error> for CommandError {
                 let gone = Vec::from_iter(gone.iter().map(path_text)).join(", ");
                 return listing(message, files)
                     .hint(format!("these conflicted files are gone: {gone}"))
-                    .hint("keep an ignored file with `trunkline track PATH`")
                     .hint("confirm a deletion with `trunkline resolve PATH`")
                     .hint(
                         "or give the file its old name back, run `trunkline pull --continue`, and \
@@ -239,7 +213,8 @@ impl From<Error> for CommandError {
             Error::ShelfExists(_) => "choose another name, as in `trunkline shelve NAME`",
             Error::WorkInTheWay => "put them away first with `trunkline shelve NAME`",
             Error::IgnoredInTheWay(paths) => {
-                return naming(message, &paths).hint("move them elsewhere, and try again");
+                let lines = paths.iter().map(path_text);
+                return with_lines(message, lines).hint("move them elsewhere, and try again");
             }
             Error::LocalChanges(paths) => {
                 return naming(message, &paths)
@@ -247,11 +222,6 @@ impl From<Error> for CommandError {
             }
             Error::NewlyIgnored(paths) => {
                 return naming(message, &paths).hint(NEWLY_IGNORED_HINT).hint("or pass --force");
-            }
-            Error::Vanished(paths) => {
-                return naming(message, &paths)
-                    .hint("if you have moved such a file, track and land it under its new name")
-                    .hint("then run `trunkline track --undo` on the old name, or pass --force");
             }
             Error::FormerlyIgnored(paths) => {
                 return naming(message, &paths).hint(FORMERLY_IGNORED_HINT).hint("or pass --force");
@@ -271,11 +241,6 @@ impl From<Error> for CommandError {
                 return naming(message, &paths)
                     .hint("if they are not meant to land, remove them or name them in a `.gitignore`")
                     .hint("otherwise commit them by name first: `trunkline commit -m MESSAGE PATH...`");
-            }
-            Error::DoubtfulMoves(moves) => {
-                let lines = moves.iter().map(|moved| doubtful_move_line(moved, path_text));
-                let hints = doubtful_move_hints(&moves).into_iter();
-                return hints.fold(with_lines(message, lines), CommandError::hint);
             }
             Error::Unconverted { files, commit } => return unconverted(message, &files, commit),
             Error::UnlandedWork(_) => "see it with `trunkline status`; land it, or pass --force",

@@ -68,9 +68,6 @@ pub enum Error {
     /// Releasing would remove new files that the user did not choose to ignore.
     #[error("these new files have not landed, and a `.gitignore` has begun to hide them")]
     NewlyIgnored(Vec<RepoPath>),
-    /// Releasing would remove ignored files, to whose names these new files may have moved.
-    #[error("these new files went missing before they had landed, and may now have ignored names")]
-    Vanished(Vec<RepoPath>),
     /// Releasing would remove files that were ignored until a command removed their rule.
     #[error("these files have not landed, and have lost the rule that ignored them")]
     FormerlyIgnored(Vec<RepoPath>),
@@ -83,9 +80,6 @@ pub enum Error {
     /// Committing everything would take very large new files that may be there by accident.
     #[error("these new files are larger than {} MiB", NEW_FILE_BYTES_MAX >> 20)]
     LargeNewFiles(Vec<RepoPath>),
-    /// Committing these moves might delete a tracked file, or land an ignored one.
-    #[error("these files seem to have moved across an ignore rule, so nothing was committed")]
-    DoubtfulMoves(Vec<DoubtfulMove>),
     /// Git would convert these files before it stored them, and Trunkline stores files as they are.
     #[error(
         "`.gitattributes` asks for a conversion of these files, and Trunkline converts nothing"
@@ -179,8 +173,8 @@ pub enum Error {
     /// The operation would destroy or mix up local work on these paths.
     #[error("these files have local changes")]
     LocalChanges(Vec<RepoPath>),
-    /// The operation would merge these ignored files into a commit, or delete them.
-    #[error("these files have local changes, which an ignore rule hides")]
+    /// The operation would replace these ignored files, move them, or make them count.
+    #[error("these ignored files are in the way")]
     IgnoredInTheWay(Vec<RepoPath>),
     /// No file differs from the tip.
     #[error("nothing has changed")]
@@ -359,35 +353,6 @@ pub(crate) fn display_path(path: &Path) -> PathBuf {
         Some(folder.join(path.strip_prefix(link).ok()?))
     };
     descriptor.and_then(resolve).unwrap_or_else(|| path.to_owned())
-}
-
-/// A file that seems to have moved across an ignore rule.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
-pub enum DoubtfulMove {
-    /// The tracked file `from` is gone, and the ignored file `to` may be that file.
-    NowIgnored {
-        /// The tracked name.
-        from: RepoPath,
-        /// The ignored name.
-        to: RepoPath,
-    },
-    /// The new file `to` was ignored as `from`, if it has moved along with its folder.
-    NoLongerIgnored {
-        /// The ignored name.
-        from: RepoPath,
-        /// The name that counts as new.
-        to: RepoPath,
-    },
-}
-
-impl DoubtfulMove {
-    /// The path whose change would be committed: a deletion or an addition.
-    pub fn changed_path(&self) -> &RepoPath {
-        match self {
-            DoubtfulMove::NowIgnored { from, .. } => from,
-            DoubtfulMove::NoLongerIgnored { to, .. } => to,
-        }
-    }
 }
 
 /// A pull that met conflicts, and can still be continued or aborted.

@@ -128,12 +128,6 @@ pub(crate) fn aside_name(
     unreachable!("a folder holds finitely many names")
 }
 
-/// The path for which [`aside_name`] gives `aside`, unless it has shortened that path's name.
-pub(crate) fn name_before_aside(aside: &RepoPath) -> Option<RepoPath> {
-    let suffix_start = aside.as_bytes().iter().rposition(|byte| *byte == b'~')?;
-    RepoPath::new(&aside.as_bytes()[..suffix_start]).ok()
-}
-
 /// Whether `path` may be, or lie beneath, a name that [`aside_name`] gives.
 pub(crate) fn is_aside_name(path: &RepoPath) -> bool {
     path.as_bytes().array_windows().any(|window| window == b"~local")

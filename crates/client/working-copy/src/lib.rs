@@ -17,8 +17,6 @@
 //! | `working_copy` | The commands: commit, land, save and take drafts, pull, resolve and release |
 //! | `disk_move` | Moves the working files from one tree to another |
 //! | `scan`, `merge`, `renames`, `lineage`, `patch` | Compare the working files with a tree, and files with each other |
-//! | `seen_ignored` | Recognizes an ignored file or folder after a move |
-//! | `moves` | Finds the moves that cross an ignore rule, and those of submodule links |
 //! | `held_open` | Replaced files that a program may still write to |
 //! | `staging` | The new files of a move, and the record of which steps were made |
 //! | `left_out` | The purged files whose absence is no edit |
@@ -50,14 +48,12 @@ mod mapped_writes;
 mod merge;
 mod mix_up;
 mod mount_table;
-mod moves;
 mod open_folder;
 mod parallel;
 mod patch;
 mod private_files;
 mod renames;
 mod scan;
-mod seen_ignored;
 mod staging;
 mod state;
 mod work;
@@ -66,7 +62,7 @@ mod working_copy;
 pub use checked_files::CheckedFiles;
 pub use contents::ContentStore;
 pub use disk::{STATE_FOLDER, SYNC_ATTRIBUTE};
-pub use error::{DoubtfulMove, Error, LaterChange, Result, UnfinishedPull, unless_purged};
+pub use error::{Error, LaterChange, Result, UnfinishedPull, unless_purged};
 pub use files::{FileEdit, Rename};
 pub use git_guard::{guard_covered_folder, guard_from_git, is_git_guard};
 pub use host::{ChangedPaths, Notice, WorkingCopyHost, edits_between};

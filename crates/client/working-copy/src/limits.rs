@@ -1,6 +1,5 @@
 //! The limits that a user of a working copy can meet, and the reason for each.
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 /// A larger file is neither merged nor shown line by line, because both hold it in memory.
@@ -15,17 +14,6 @@ pub(crate) const RULES_BYTES_MAX: u64 = 16 << 20;
 /// Finding edited renames compares every added file with every deleted one. With more files than
 /// this on either side, only files with equal contents count as renamed.
 pub(crate) const COMPARED_FILES_MAX: usize = 200;
-
-/// `status` looks for a deleted file among about this many ignored ones, so that a large build folder
-/// does not slow it down. A commit looks at them all.
-pub(crate) const STATUS_IGNORED_FILES_MAX: usize = 10_000;
-
-/// A scan records at most this many files and folders inside ignored folders, to recognize them after a
-/// move. Each costs a few system calls in every command.
-pub(crate) const INNER_IGNORED_MAX: usize = 2000;
-
-/// One ignored folder's share of [`INNER_IGNORED_MAX`]. The share shrinks if there are many such folders.
-pub(crate) const INNER_IGNORED_PER_FOLDER: RangeInclusive<usize> = 20..=200;
 
 /// How long a command waits for another. This covers an ordinary land or pull, and still reports a
 /// command that is stuck.

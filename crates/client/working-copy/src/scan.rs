@@ -7,7 +7,7 @@ use std::path::Path;
 
 use foldhash::{HashMap, HashMapExt, HashSet};
 use rustix::io::Errno;
-use trunkline_model::{FileEntry, Mode, Name, RepoPath, Selection};
+use trunkline_model::{FileEntry, Mode, Name, RepoPath, Selection, shared_last_names};
 
 use crate::contents::ContentStore;
 use crate::disk::{Disk, DiskEntry, Stat};
@@ -16,7 +16,6 @@ use crate::files::{FileEdit, FileList};
 use crate::hash_cache::{self, Rechunker};
 use crate::host::{ChangedPaths, WorkingCopyHost};
 use crate::ignores::Ignores;
-use crate::moves::moved_links;
 use crate::state::{Layout, State};
 use crate::{left_out, parallel};
 
@@ -202,6 +201,23 @@ impl Scan<'_> {
         }
         Ok(())
     }
+}
+
+/// The additions of the submodule links that have moved. A link is only an empty folder on disk, so a
+/// deleted link has moved if one of the new `empty_folders` has its name. If several have, the link
+/// goes to the folder whose path ends most like its own.
+fn moved_links(edits: &[FileEdit], mut empty_folders: Vec<RepoPath>) -> Vec<FileEdit> {
+    let is_link = |edit: &&FileEdit| edit.old.is_some_and(|file| file.mode == Mode::Gitlink);
+    empty_folders.sort_unstable();
+    let mut added = Vec::new();
+    for link in edits.iter().filter(|edit| edit.new.is_none()).filter(is_link) {
+        let shared_names = |at: &usize| shared_last_names(&link.path, &empty_folders[*at]);
+        let best = (0..empty_folders.len()).rev().max_by_key(shared_names);
+        if let Some(at) = best.filter(|at| shared_names(at) > 0) {
+            added.push(FileEdit { path: empty_folders.remove(at), old: None, new: link.old });
+        }
+    }
+    added
 }
 
 /// An upper folder with one of these attributes hides the lower folder of the same name.

@@ -48,7 +48,7 @@ pub fn run(context: &Context, args: Args) -> Result {
     let (base, mut drafts) = (versions[versions.len() - 1].base, as_commits(context, &versions)?);
     let mut working_copy = current.open_settled()?;
     context.refuse_change_of_branch(working_copy.origin().base, base)?;
-    working_copy.take_drafts(base, &drafts)?;
+    working_copy.take_drafts(base, &drafts, &moving)?;
     if let Some(old_parent) = old_parent {
         context.ui.note(format_args!(
             "Moving {} onto {}, the newest version beneath. Run `trunkline draft save` afterwards.",

@@ -15,39 +15,6 @@ fn an_ignored_file_conflicts_with_any_placeholder() {
 }
 
 #[test]
-fn release_keeps_a_tracked_new_file_whose_folder_has_moved() {
-    for kind in Kind::all() {
-        let cluster = kind.in_new_cluster("echo '*.log' > .gitignore; mkdir old; echo a > old/a");
-        let script = "set -e; echo mine > old/x.log; quietly track old/x.log; mv old new
-            quietly land -m Move; cd ..; code release work; cd work; cat new/x.log
-            quietly track --undo new/x.log; cd ..; code release work";
-        assert_eq!(printed(&cluster, script), "1\nmine\n0\n");
-    }
-}
-
-#[test]
-fn a_secret_does_not_land_however_its_folder_moves() {
-    let cluster =
-        Kind::Plain.in_new_cluster("echo /app/key > .gitignore; mkdir app; seq 9 > app/main");
-    for (number, step) in [
-        "mv app new; mkdir app; echo 1 > app/other",
-        "mkdir new; mv app/* new",
-        "mkdir app/v1; mv app/main app/key app/v1",
-        "mv app new; echo rewritten > new/main",
-        "mv app new; quietly commit -m Move app new/main",
-    ]
-    .into_iter()
-    .enumerate()
-    {
-        let script = format!(
-            "set -e; cd ..; quietly checkout {number} --method plain; cd {number}; echo secret > app/key
-            {step}; code land -m Move > /dev/null; cd ..; code cat new/key; code cat app/v1/key"
-        );
-        assert_eq!(printed(&cluster, &script), "1\n1\n", "{step}");
-    }
-}
-
-#[test]
 fn a_commit_by_name_obeys_an_uncommitted_filter() {
     let script = "echo '*.key filter=crypt' > .gitattributes; echo secret > a.key
         code commit -m Key a.key";
@@ -111,19 +78,6 @@ fn a_land_of_a_folders_rename_leaves_no_new_file_behind() {
 }
 
 #[test]
-fn a_conflicted_file_that_moves_to_an_ignored_name_is_not_taken_for_deleted() {
-    let files = "echo '*.log' > .gitignore; mkdir old; seq 9 > old/a";
-    let script = "set -e; echo mine > old/x.log; quietly track old/x.log; echo 1 > other
-        quietly commit -m Add; elsewhere 'mv old new'; code pull; mv old/x.log new; code land
-        quietly track new/x.log; quietly resolve old/x.log; quietly land -m Add; trunkline cat new/x.log";
-    assert_eq!(printed(&Kind::Plain.in_new_cluster(files), script), "3\n3\nmine\n");
-    let script =
-        "set -e; echo ours >> old/a; quietly commit -m Edit; elsewhere 'echo theirs >> old/a'
-        code pull; mv old/a old/a.log; code land";
-    assert_eq!(printed(&Kind::Plain.in_new_cluster(files), script), "3\n3\n");
-}
-
-#[test]
 fn a_conflict_of_a_whole_file_keeps_the_trunks_new_mode() {
     let script = "set -e; elsewhere 'cp run copy; echo theirs >> run; chmod +x run'
         echo ours >> run; code pull; test -x run";
@@ -149,127 +103,6 @@ fn unchanged_guards_the_links_on_its_path_and_their_target() {
             quietly pull; code land --unchanged current/schema --unchanged current"
         );
         assert_eq!(printed(&Kind::Plain.in_new_cluster(files), &script), "3\n0\n");
-    }
-}
-
-#[test]
-fn release_keeps_a_tracked_new_file_wherever_it_has_gone() {
-    for kind in Kind::all() {
-        let cluster = kind.in_new_cluster("echo '*.log' > .gitignore");
-        let script = "set -e; echo 1 > a.log; quietly track a.log; rm a.log; echo 2 > b.log
-            echo 3 > c; quietly land -m Other; cd ..; code release work; cd work; cat b.log
-            quietly track --undo a.log; cd ..; code release work";
-        assert_eq!(printed(&cluster, script), "1\n2\n0\n");
-    }
-}
-
-#[test]
-fn each_tracked_new_file_that_has_moved_is_named() {
-    for kind in Kind::all() {
-        let cluster = kind.in_new_cluster("echo '*.log' > .gitignore");
-        let script =
-            "set -e; for n in a b c; do mkdir $n; echo $n > $n/x.log; done; quietly track .
-            mv a d; mv b e; mv c/x.log c/y.log; trunkline status 2>&1 | grep -o '[a-e]/..log'
-            quietly track .; quietly land -m Add; echo output > x.log; cd ..; code release work";
-        assert_eq!(printed(&cluster, script), "c/y.log\nd/x.log\ne/x.log\n0\n");
-    }
-}
-
-#[test]
-fn a_moved_secret_stays_hidden_when_the_signs_of_its_move_go() {
-    for step in [
-        "mkdir app; echo rewritten > app/main",
-        "elsewhere 'mv app new'; quietly pull",
-        "mkdir app; echo rewritten > app/main; quietly commit -m Rewrite app",
-        "quietly revert app",
-        "quietly revert --all",
-        "quietly shelve task; elsewhere 'mv app new'; quietly pull; quietly unshelve task",
-    ] {
-        let files = "echo /app/key > .gitignore; mkdir app; seq 9 > app/main";
-        let script = format!(
-            "set -e; echo secret > app/key; mv app new; {step}; echo 1 > other
-            code land -m Other > /dev/null; cat new/key; cd ..; code cat new/key"
-        );
-        assert_eq!(printed(&Kind::Plain.in_new_cluster(files), &script), "secret\n1\n", "{step}");
-    }
-}
-
-#[test]
-fn a_secret_that_a_command_has_seen_is_recognized_without_a_renamed_file() {
-    for kind in [Kind::Plain, Kind::Mount] {
-        for steps in [
-            "mv app service; quietly revert --all; mv service new",
-            "quietly status; mkdir new; mv app/key new; quietly status",
-        ] {
-            let files = "echo /app/key > .gitignore; mkdir app; seq 20 > app/main";
-            let script = format!(
-                "set -e; echo secret > app/key; {steps}; echo 1 > other
-                code land -m Other; code commit -m Meant new/key"
-            );
-            assert_eq!(printed(&kind.in_new_cluster(files), &script), "1\n0\n", "{steps}");
-        }
-    }
-}
-
-#[test]
-fn a_secret_is_recognized_after_it_has_left_an_ignored_folder() {
-    for kind in Kind::all() {
-        for steps in ["mv private/keys new", "mkdir new; mv private/keys/key new"] {
-            let files = r"printf '/build\n/private\n' > .gitignore";
-            let script = format!(
-                "set -e; mkdir -p build private/keys; (cd build; seq 2100 | xargs touch)
-                echo secret > private/keys/key; echo 1 > build/made; quietly status
-                cp build/made copied; quietly land -m Copied; {steps}
-                code land -m Other; code commit -m Meant new/key"
-            );
-            assert_eq!(printed(&kind.in_new_cluster(files), &script), "1\n0\n", "{steps}");
-        }
-    }
-}
-
-#[test]
-fn a_moved_secret_is_in_doubt_again_once_its_commit_is_undone() {
-    for kind in Kind::all() {
-        let script = "set -e; mkdir private; echo secret > private/key; quietly status
-            mv private new; quietly commit -m Mistake new/key
-            echo 1 > other; quietly commit -m Other; quietly undo; quietly status; quietly undo
-            code land -m Other; quietly commit -m Meant new/key
-            echo 2 > new/later; quietly commit -m Later; quietly undo; code land -m Later";
-        assert_eq!(printed(&kind.in_new_cluster("echo /private > .gitignore"), script), "1\n0\n");
-    }
-}
-
-#[test]
-fn a_moved_secret_is_in_doubt_although_its_folder_has_a_similar_successor() {
-    for kind in Kind::all() {
-        let files = "echo /app/key > .gitignore; mkdir app; seq 20 > app/main";
-        let script = "set -e; echo secret > app/key; mv app new; mkdir app; seq 19 > app/main
-            code land -m Rewrite; code commit -m Meant new/key";
-        assert_eq!(printed(&kind.in_new_cluster(files), script), "1\n0\n");
-    }
-}
-
-#[test]
-fn a_recognized_secret_stays_hidden_if_it_is_saved_anew_after_a_revert() {
-    let files = "echo /app/key > .gitignore; mkdir app; seq 20 > app/main";
-    let script =
-        "set -e; echo secret > app/key; quietly status; mv app new; quietly revert new/main
-        sed -i s/secret/other/ new/key; quietly land -m Delete; cd ..; code cat new/key";
-    assert_eq!(printed(&Kind::Plain.in_new_cluster(files), script), "1\n");
-}
-
-#[test]
-fn a_file_is_not_in_doubt_only_because_it_resembles_one_that_was_ignored() {
-    for kind in [Kind::Plain, Kind::Mount] {
-        let files = r"printf '/app/key\n/out\n*.part\n' > .gitignore; mkdir app; seq 20 > app/main";
-        let script = "set -e
-            echo 1 > data.part; quietly status; mv data.part data; quietly land -m Renamed
-            echo 2 > app/key; quietly status; mkdir copy; cp -p app/key copy; quietly land -m Copied
-            rm app/key; mkdir later; echo 33 > later/key; quietly land -m Namesake
-            mkdir out; echo 4 > out/a; quietly status; mv out kept; quietly commit -m Meant kept/a
-            echo 5 > kept/b; quietly land -m Confirmed
-            mkdir b; cp app/main b; echo 21 >> app/main; echo 6 > b/key; code land -m Add";
-        assert_eq!(printed(&kind.in_new_cluster(files), script), "0\n");
     }
 }
 
@@ -422,14 +255,6 @@ fn a_change_of_mode_does_not_resolve_a_conflict_of_contents() {
 }
 
 #[test]
-fn a_moved_secret_stays_hidden_although_a_copy_has_its_old_name() {
-    let files = "echo /app/key > .gitignore; mkdir app; seq 9 > app/main";
-    let script = "set -e; echo secret > app/key; mv app new; mkdir app; cp new/key app
-        quietly status; echo more >> new/key; code land -m Move";
-    assert_eq!(printed(&Kind::Plain.in_new_cluster(files), script), "1\n");
-}
-
-#[test]
 fn a_resolution_obeys_an_uncommitted_filter() {
     let script = "set -e; echo ours > a.key; quietly commit -m Key; elsewhere 'echo theirs > a.key'
         code pull; echo '*.key filter=crypt' > .gitattributes; echo secret > a.key
@@ -445,36 +270,12 @@ fn an_edit_follows_a_renamed_file_of_one_long_string() {
 }
 
 #[test]
-fn a_deleted_tracked_file_is_not_taken_for_a_namesake_that_has_never_moved() {
-    let script = "set -e; mkdir a b; echo secret > a/key; echo 1 > b/key; quietly status
-        quietly track b/key; rm b/key; cd ..; code release work";
-    assert_eq!(printed(&Kind::Plain.in_new_cluster("echo key > .gitignore"), script), "0\n");
-}
-
-#[test]
-fn a_secret_that_was_taken_for_a_missing_file_stays_hidden_without_its_rule() {
-    for step in [
-        "echo example > key; quietly track key; rm key",
-        "cp app/key key; quietly track key; rm key",
-        "echo example > key; quietly track key; quietly revert key",
-    ] {
-        let files = "echo key > .gitignore; mkdir app; seq 9 > app/main";
-        let script = format!(
-            "set -e; echo secret > app/key; {step}; touch app/new; quietly land -m Add
-            elsewhere 'echo log > .gitignore'; trunkline pull 2>&1 | grep -c app/key
-            echo 10 >> app/main; quietly land -m Edit; cd ..; code cat app/key; code release work"
-        );
-        assert_eq!(printed(&Kind::Plain.in_new_cluster(files), &script), "1\n1\n1\n", "{step}");
-    }
-}
-
-#[test]
 fn a_secret_that_has_met_a_shelved_file_stays_hidden_without_its_rule() {
     let script = "set -e; echo example > key; quietly shelve; elsewhere 'echo key > .gitignore'
-        quietly pull; echo secret > key; code unshelve; quietly undo; cat key
+        quietly pull; echo secret > key; code unshelve; cat key
         elsewhere 'echo log > .gitignore'; quietly pull; touch other; quietly land -m Other
         cd ..; code cat key";
-    assert_eq!(printed(&Kind::Plain.in_new_cluster("echo a > a"), script), "3\nsecret\n1\n");
+    assert_eq!(printed(&Kind::Plain.in_new_cluster("echo a > a"), script), "1\nsecret\n1\n");
 }
 
 #[test]
@@ -495,70 +296,10 @@ fn going_back_to_before_a_track_leaves_the_file_ignored_and_as_it_is() {
     for kind in Kind::all() {
         let script = "set -e; echo 1 > key; quietly track key
             track=$(trunkline op log | awk 'NR == 1 { print $1 }'); echo 2 > key
-            quietly undo --to $track; quietly undo; cat key; quietly commit -m Mistake
+            quietly undo --to $track; code undo; quietly track key; cat key; quietly commit -m Mistake
             quietly undo --to $track; echo 1 > other; quietly land -m Other; cat key
             cd ..; code cat key";
-        assert_eq!(printed(&kind.in_new_cluster("echo key > .gitignore"), script), "2\n2\n1\n");
-    }
-}
-
-#[test]
-fn a_copy_of_an_edited_file_shows_no_move() {
-    let files = "mkdir a; echo config > a/.gitignore; seq 20 > a/main";
-    let script = "set -e; mkdir b; cp a/main b; echo 21 >> a/main; echo new > b/config
-        quietly shelve task; quietly unshelve task; quietly land -m Add; cd ..; code cat b/config";
-    assert_eq!(printed(&Kind::Plain.in_new_cluster(files), script), "0\n");
-}
-
-#[test]
-fn an_uncovered_file_is_in_doubt_again_when_the_signs_of_its_move_return() {
-    for steps in [
-        "quietly revert --all; quietly undo",
-        "quietly shelve task; quietly undo",
-        "quietly shelve task; quietly unshelve task",
-    ] {
-        let files = "echo /app/key > .gitignore; mkdir app; seq 9 > app/main";
-        let script = format!(
-            "set -e; mv app new; echo 1 > new/key; {steps}
-            code land -m Move; code commit -m Key new/key"
-        );
-        assert_eq!(printed(&Kind::Plain.in_new_cluster(files), &script), "1\n0\n", "{steps}");
-    }
-}
-
-#[test]
-fn a_moved_secret_stays_hidden_when_a_pull_removes_its_old_rule() {
-    let files = "echo /app/key > .gitignore; mkdir app; seq 9 > app/main";
-    let script = "set -e; echo secret > app/key; mv app new; elsewhere 'echo other > .gitignore'
-        quietly pull; quietly land -m Move; cat new/key; cd ..; code cat new/key";
-    assert_eq!(printed(&Kind::Plain.in_new_cluster(files), script), "secret\n1\n");
-}
-
-#[test]
-fn a_missing_file_blocks_release_until_its_name_is_tracked_or_untracked_for_good() {
-    for (steps, code) in [
-        ("quietly track --undo a.log; quietly undo", "1\n"),
-        ("echo 4 > a.log; quietly track a.log; quietly land -m Log", "0\n"),
-    ] {
-        let script = format!(
-            "set -e; echo 1 > a.log; quietly track a.log; rm a.log; echo 2 > b.log
-            echo 3 > c; quietly land -m Other; {steps}; cd ..; code release work"
-        );
-        assert_eq!(
-            printed(&Kind::Plain.in_new_cluster("echo '*.log' > .gitignore"), &script),
-            code
-        );
-    }
-}
-
-#[test]
-fn a_revert_elsewhere_leaves_the_new_files_of_a_moved_folder_in_doubt() {
-    let files = "echo /app/key > .gitignore; mkdir app; seq 9 > app/main; echo a > other";
-    let script = "set -e; echo secret > app/key; mv app new; echo b > other; quietly revert other
-        code land -m Move; grep -c 'new/key counts as new' ../said
-        quietly revert app; rm new/main; code land -m Move; grep -c 'nothing has changed' ../said";
-    for kind in Kind::all() {
-        assert_eq!(printed(&kind.in_new_cluster(files), script), "1\n1\n1\n1\n");
+        assert_eq!(printed(&kind.in_new_cluster("echo key > .gitignore"), script), "1\n2\n2\n1\n");
     }
 }
 

@@ -8,6 +8,7 @@ mod git_habits;
 mod habits;
 mod hidden_work;
 mod history;
+mod ignored_in_the_way;
 mod ignoring;
 mod interrupted;
 mod landed;

@@ -6,36 +6,30 @@ use super::{Kind, in_every_kind, printed};
 use crate::harness::Cluster;
 
 #[test]
-fn a_move_across_an_ignore_rule_waits_for_the_user() {
+fn a_land_lists_the_files_that_a_move_has_taken_across_an_ignore_rule() {
     let files = "mkdir old; seq 5 > old/parser.c; seq 9 > old/expected.log
         printf '*.log\\n/old/.env\\n' > .gitignore; trunkline track old";
-    let script = "echo edit >> old/expected.log; echo secret > old/.env; mv old new
-        trunkline land -m Move
-        trunkline track new/expected.log; trunkline status
-        echo .env >> .gitignore; trunkline land -m Move; trunkline ls new";
-    assert_snapshot!(in_every_kind(files, script), @r#"
-    $ echo edit >> old/expected.log; echo secret > old/.env; mv old new
-    $ trunkline land -m Move
-    Error: these files seem to have moved across an ignore rule, so nothing was committed:
-    - old/expected.log is gone, and new/expected.log is ignored
-    - new/.env counts as new, but was ignored as old/.env
-    Hint: keep a moved file with `trunkline track NEW_PATH`, or confirm its deletion with `trunkline commit -m MESSAGE OLD_PATH`
-    Hint: name the new file in a `.gitignore`, or confirm it with `trunkline commit -m MESSAGE NEW_PATH`
-    [exit 1]
-    $ trunkline track new/expected.log; trunkline status
-    Tracking 1 ignored file.
-    warning: new/.env counts as new, but was ignored as old/.env
-    name the new file in a `.gitignore`, or confirm it with `trunkline commit -m MESSAGE NEW_PATH`
+    let script = "echo settings > old/.env; trunkline status; mv old new
+        trunkline land -m Move; trunkline ls new
+        trunkline track new/expected.log; trunkline land -m Keep";
+    assert_snapshot!(in_every_kind(files, script), @r"
+    $ echo settings > old/.env; trunkline status; mv old new
     Based on trunk 1.
-    Not committed:
-      added    new/.env
-      renamed  old/expected.log -> new/expected.log
-      renamed  old/parser.c -> new/parser.c
-    $ echo .env >> .gitignore; trunkline land -m Move; trunkline ls new
+    Nothing to commit.
+    $ trunkline land -m Move; trunkline ls new
+    New files in this commit:
+      new/.env
+    Deleted files in this commit:
+      old/expected.log
     Landed as 2.
-    expected.log
+    .env
     parser.c
-    "#);
+    $ trunkline track new/expected.log; trunkline land -m Keep
+    Tracking 1 ignored file.
+    New files in this commit:
+      new/expected.log
+    Landed as 3.
+    ");
 }
 
 #[test]

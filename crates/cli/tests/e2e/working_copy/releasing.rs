@@ -178,7 +178,7 @@ fn release_keeps_a_new_file_that_a_pulled_rule_has_begun_to_hide() {
     "#), @r#"
     $ touch built.o mine.txt; echo precious | tee notes.log > other.log
     $ elsewhere 'echo "*.log" >> .gitignore'; trunkline pull
-    warning: after a pull or a move, a `.gitignore` now hides these new files:
+    warning: a command has brought a `.gitignore` that hides these new files:
       notes.log
       other.log
     `trunkline track PATH` makes one count again, and `trunkline track --undo PATH` accepts the rule

@@ -261,17 +261,6 @@ fn going_back_to_an_unsent_version_does_not_revert_the_version_that_has_landed()
     }
 }
 
-#[test]
-fn an_empty_file_that_has_moved_into_an_ignored_folder_does_not_land_as_a_deletion() {
-    for kind in Kind::all() {
-        let cluster = kind.in_new_cluster("echo build > .gitignore; mkdir app; touch app/marker");
-        let script = "set -e; mkdir build; quietly status; mv app/marker build/stamp
-            quietly status; echo new > app/other; code land -m Move; cat ../said";
-        let said = printed(&cluster, script);
-        assert!(said.contains("build/stamp"), "{said}");
-    }
-}
-
 /// A relay that keeps the bytes of a land from `node`, and hands them over with their connection.
 fn relay_that_holds_a_land(node: String) -> (String, mpsc::Receiver<(TcpStream, Vec<u8>)>) {
     let (listener, (hold, held)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());

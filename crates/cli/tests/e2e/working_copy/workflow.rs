@@ -344,11 +344,11 @@ fn a_checkout_is_widened_and_narrowed() {
     Not committed:
       added    src/util/list.tmp
     $ elsewhere 'echo *.tmp >> .gitignore; echo 4 >> src/main.c'; trunkline pull; trunkline status
-    warning: after a pull or a move, a `.gitignore` now hides these new files:
+    warning: a command has brought a `.gitignore` that hides these new files:
       src/util/list.tmp
     `trunkline track PATH` makes one count again, and `trunkline track --undo PATH` accepts the rule
     At trunk 2; 0 files changed.
-    warning: after a pull or a move, a `.gitignore` now hides these new files:
+    warning: a command has brought a `.gitignore` that hides these new files:
       src/util/list.tmp
     `trunkline track PATH` makes one count again, and `trunkline track --undo PATH` accepts the rule
     Based on trunk 2.
@@ -381,7 +381,7 @@ fn a_checkout_is_widened_and_narrowed() {
     [exit 3]
     $ trunkline revert src/main.c; trunkline land
     Reverted 1 file.
-    warning: after a pull or a move, a `.gitignore` now hides these new files:
+    warning: a command has brought a `.gitignore` that hides these new files:
       src/util/list.tmp
     `trunkline track PATH` makes one count again, and `trunkline track --undo PATH` accepts the rule
     Landed as 3.
@@ -396,7 +396,7 @@ fn a_checkout_is_widened_and_narrowed() {
     written NEWS
     $ trunkline paths --json; trunkline status
     {"paths":["NEWS","src/main.c","src/util"]}
-    warning: after a pull or a move, a `.gitignore` now hides these new files:
+    warning: a command has brought a `.gitignore` that hides these new files:
       src/util/list.tmp
     `trunkline track PATH` makes one count again, and `trunkline track --undo PATH` accepts the rule
     Based on trunk 3.

@@ -101,33 +101,6 @@ impl Disk {
         format!("{DESCRIPTORS}/{}/{}", self.root.as_raw_fd(), crate::STATE_FOLDER).into()
     }
 
-    /// When each file of the state folder was last changed, by the file system's clock.
-    pub(crate) fn state_times_ns(&self) -> BTreeSet<i128> {
-        let entries = std::fs::read_dir(self.state_folder()).into_iter().flatten().flatten();
-        let stat = |path| fs::statx(fs::CWD, path, AtFlags::SYMLINK_NOFOLLOW, StatxFlags::CTIME);
-        entries.filter_map(|it| Some(ns(stat(it.path()).ok()?.stx_ctime))).collect()
-    }
-
-    /// How many names a file has, and when it was created, if the file system records that.
-    pub(crate) fn links_and_birth_ns(&self, path: &RepoPath) -> Option<(u32, Option<i128>)> {
-        self.stat_with_birth_ns(path).map(|(stat, birth_ns)| (stat.stx_nlink, birth_ns))
-    }
-
-    /// The inode number and birth time of a file or folder, if the file system records both.
-    pub(crate) fn inode_and_birth_ns(&self, path: &RepoPath) -> Option<(u64, i128)> {
-        let (stat, birth_ns) = self.stat_with_birth_ns(path)?;
-        Some((stat.stx_ino, birth_ns?))
-    }
-
-    fn stat_with_birth_ns(&self, path: &RepoPath) -> Option<(fs::Statx, Option<i128>)> {
-        let (folder, name) = self.open_parent(path).ok()??;
-        let wanted = StatxFlags::INO | StatxFlags::NLINK | StatxFlags::BTIME;
-        let stat =
-            fs::statx(&folder.fd, name.as_bytes(), AtFlags::SYMLINK_NOFOLLOW, wanted).ok()?;
-        let has_birth = stat.stx_mask & StatxFlags::BTIME.bits() != 0 && stat.stx_btime.tv_sec > 0;
-        Some((stat, has_birth.then(|| ns(stat.stx_btime))))
-    }
-
     /// Whether the root is a FUSE mount whose server still answers.
     pub(crate) fn is_live_fuse_mount(&self) -> bool {
         self.is_of_kind(FUSE_MAGIC)
@@ -157,15 +130,6 @@ impl Disk {
     pub(crate) fn subfolders(&self, path: &RepoPath) -> Vec<RepoPath> {
         let names = self.folder(path).ok().flatten().and_then(|it| it.subfolder_names().ok());
         names.iter().flatten().flat_map(|name| path.join(name)).collect()
-    }
-
-    /// At most `count_max` of the paths in the folder at `path`, as far as they can be listed.
-    pub(crate) fn first_paths_in(&self, path: &RepoPath, count_max: usize) -> Vec<RepoPath> {
-        let folder = self.folder(path).ok().flatten();
-        let listing = folder.and_then(|it| it.reopen().and_then(fs::Dir::new).ok());
-        let entries = listing.into_iter().flatten().map_while(Result::ok);
-        let names = entries.flat_map(|entry| Name::new(entry.file_name().to_bytes()));
-        names.take(count_max).flat_map(|name| path.join(&name)).collect()
     }
 
     /// What the folder at `path` holds. That is nothing if it is no folder.
@@ -653,16 +617,6 @@ impl Folder<'_> {
     /// Those of [`Self::names`] that may be folders.
     pub(crate) fn subfolder_names(&self) -> Result<Vec<Name>> {
         self.names_where(|kind| matches!(kind, FileType::Directory | FileType::Unknown))
-    }
-
-    pub(crate) fn mtime_ns(&self) -> Option<i128> {
-        let stat = fs::fstat(&self.fd).ok()?;
-        Some(i128::from(stat.st_mtime) * 1_000_000_000 + i128::from(stat.st_mtime_nsec))
-    }
-
-    pub(crate) fn ctime_ns(&self) -> Option<i128> {
-        let stat = fs::fstat(&self.fd).ok()?;
-        Some(i128::from(stat.st_ctime) * 1_000_000_000 + i128::from(stat.st_ctime_nsec))
     }
 
     fn names_where(&self, is_wanted: impl Fn(FileType) -> bool) -> Result<Vec<Name>> {

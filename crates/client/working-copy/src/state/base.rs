@@ -243,7 +243,7 @@ mod tests {
             asides: Vec::new(),
             replaced_drafts: None,
             equal_ignored: None,
-            dismissed: None,
+            retired_dismissals: None,
         };
         state.begin_log(folder).unwrap();
         state.append(folder, Command::Pull, operation, changes).unwrap();

@@ -7,7 +7,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -149,9 +148,9 @@ pub(crate) struct Operation {
     /// The ignored files that were already what the operation writes, so that going back keeps them.
     #[n(5)]
     pub(crate) equal_ignored: Option<Vec<FileEdit>>,
-    /// What the operation has removed from [`Head::vanished`], so that going back restores it.
+    /// Only stored operations have this. It is declared so that they still decode without loss.
     #[n(6)]
-    pub(crate) dismissed: Option<BTreeMap<RepoPath, i64>>,
+    pub(crate) retired_dismissals: Option<BTreeMap<RepoPath, i64>>,
 }
 
 /// One line of `op log`.
@@ -213,10 +212,9 @@ pub(crate) struct Head {
     /// The number that an overlay's lower layers show in place of a lost base, until the work is there.
     #[n(12)]
     pub(crate) substitute_base: Option<Seq>,
-    /// The tracked or newly ignored files that went missing before they were committed. Each has the
-    /// time stamp, in nanoseconds, of the last operation that saw it.
+    /// Only stored heads have this. It is declared so that they still decode without loss.
     #[n(13)]
-    pub(crate) vanished: Option<BTreeMap<RepoPath, i64>>,
+    pub(crate) retired_vanished_files: Option<BTreeMap<RepoPath, i64>>,
     /// Ignored files that may be new files of the user's, and may as well be secrets that never counted.
     /// `release` keeps them, but they stay hidden if a command removes their rule.
     #[n(14)]
@@ -297,14 +295,6 @@ impl View {
 impl Head {
     pub(crate) fn newest(&self) -> u64 {
         self.log.last().map_or(0, |entry| entry.number)
-    }
-
-    /// The time stamp that the file system gave the newest operation, or 0 if that is unknown.
-    pub(crate) fn newest_stamp_ns(&self, folder: &Path) -> i64 {
-        let stat = operation_path(folder, self.newest()).metadata();
-        stat.map_or(0, |it| {
-            it.mtime().saturating_mul(1_000_000_000).saturating_add(it.mtime_nsec())
-        })
     }
 
     pub(crate) fn entry(&self, number: u64) -> Option<&LogEntry> {

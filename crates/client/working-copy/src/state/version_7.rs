@@ -288,7 +288,7 @@ impl StoredState {
             reported,
             has_lost_base: self.lost_base_id.is_some(),
             substitute_base: None,
-            vanished: None,
+            retired_vanished_files: None,
             possibly_new: None,
         };
         (
@@ -301,7 +301,7 @@ impl StoredState {
                 asides,
                 replaced_drafts: None,
                 equal_ignored: None,
-                dismissed: None,
+                retired_dismissals: None,
             },
         )
     }

@@ -20,6 +20,11 @@ impl WorkingCopy<'_> {
         &self.just_added
     }
 
+    /// The files whose deletion this command has committed, leaving out renamed ones.
+    pub fn just_deleted(&self) -> &[RepoPath] {
+        &self.just_deleted
+    }
+
     /// Adds the selected edits to the stack as a new commit, and gives the newest commit.
     ///
     /// The resolution of a conflict in a local commit goes into that commit. If there is nothing
@@ -46,6 +51,13 @@ impl WorkingCopy<'_> {
             .iter()
             .filter(|(_, edit)| edit.old.is_none() && edit.copied_from.is_none());
         self.just_added = added.map(|(path, _)| path.clone()).collect();
+        let renamed =
+            HashSet::<_>::from_iter(commit.edits.values().flat_map(|edit| &edit.copied_from));
+        let deleted = commit
+            .edits
+            .iter()
+            .filter(|(path, edit)| edit.new.is_none() && !renamed.contains(path));
+        self.just_deleted = deleted.map(|(path, _)| path.clone()).collect();
         transaction.after.work.stack.push(commit);
         self.finish(Command::Commit, transaction).map(|()| true)
     }
@@ -135,10 +147,9 @@ impl WorkingCopy<'_> {
 
     /// Takes a snapshot, and takes the selected edits out of it. Fails if they may not be meant, add
     /// conflict markers, or would be converted by Git. Every edit passes through here into a commit.
-    fn begin_committing(&mut self, selection: &Selection) -> Result<(Transaction, Layer)> {
+    fn begin_committing(&self, selection: &Selection) -> Result<(Transaction, Layer)> {
         let found = self.differences(&Selection::everything())?;
         self.refuse_possibly_ignored(&found, selection)?;
-        let uncovered = self.refuse_doubtful_moves(&found, selection)?;
         let large = stray_large_files(&found.edits, selection);
         let selected =
             Vec::from_iter(found.edits.iter().filter(|edit| selection.covers(&edit.path)).cloned());
@@ -156,15 +167,6 @@ impl WorkingCopy<'_> {
             return Err(Error::Unresolved(marked, None));
         }
         self.refuse_unconverted_edits(&edits, &transaction.after.work)?;
-        // Once the move of their folder is committed, nothing else shows that these files were hidden.
-        let added = transaction.before.work.edits.iter().filter(|(_, edit)| edit.old.is_none());
-        let new_names = HashSet::<_>::from_iter(added.map(|(path, _)| path.name()));
-        if edits
-            .iter()
-            .any(|it| it.old.is_none() || it.new.is_none() || new_names.contains(&it.path.name()))
-        {
-            self.state.head.formerly_ignored.extend(uncovered);
-        }
         Ok((transaction, taken))
     }
 
@@ -246,10 +248,6 @@ impl WorkingCopy<'_> {
                 // Reverting a conflict may have brought the file's next conflict.
                 edits.retain(|edit| !rules.covers(&edit.path));
             }
-        }
-        if edits.iter().any(|edit| edit.old.is_none()) {
-            self.spare_uncovered_files(selection)?;
-            edits.retain(|edit| edit.old.is_some() || !self.is_kept_hidden(&edit.path));
         }
         let conflicts = self.state.view.work.conflicts().into_keys();
         let conflicts = conflicts.filter(|path| selection.covers(path) && !paths.contains(path));

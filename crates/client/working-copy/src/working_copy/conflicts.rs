@@ -8,18 +8,15 @@ use std::path::Path;
 
 use trunkline_model::{FileEntry, RepoPath, Selection};
 
-use super::transaction::Transaction;
 use super::{WorkingCopy, lock_and_load};
-use crate::error::{DoubtfulMove, Error, Result, unless_purged};
+use crate::error::{Error, Result, unless_purged};
 use crate::files::{FileEdit, can_be_text};
 use crate::hash_cache::Rechunker;
 use crate::limits::TEXT_BYTES_MAX;
 use crate::merge::count_markers;
-use crate::moves::moved_under_the_same_name;
 use crate::parallel;
-use crate::scan::Differences;
 use crate::state::Command;
-use crate::work::{ConflictCause, Edit};
+use crate::work::{ConflictCause, Work};
 
 /// What the user must do to resolve a conflict.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -86,7 +83,7 @@ impl WorkingCopy<'_> {
         }
         let mut transaction = self.begin()?;
         transaction.after.work.follow_moved_conflicts(&self.state.view.work);
-        let (unclear, _) = self.unclear_renames(&transaction)?.unwrap_or_default();
+        let (unclear, _) = unclear_renames(&transaction.after.work).unwrap_or_default();
         let is_resolved = |path: &RepoPath| match unclear.contains(path) {
             true => selection.paths().contains(path),
             false => selection.covers(path),
@@ -189,7 +186,7 @@ impl WorkingCopy<'_> {
         }
         let mut transaction = self.begin()?;
         transaction.after.work.follow_moved_conflicts(&self.state.view.work);
-        if let Some((gone, files)) = self.unclear_renames(&transaction)? {
+        if let Some((gone, files)) = unclear_renames(&transaction.after.work) {
             let unclear = Error::UnclearRenames { files, gone };
             return Err(if open.is_empty() { unclear } else { self.refusal_for(open) });
         }
@@ -249,45 +246,15 @@ impl WorkingCopy<'_> {
         })?;
         Ok(marked.into_iter().flatten().collect())
     }
+}
 
-    /// The conflicted files that are gone, and the uncommitted or ignored files that they may have become.
-    /// Such a deletion may be half of a rename, so the user must confirm it by name.
-    fn unclear_renames(
-        &self,
-        transaction: &Transaction,
-    ) -> Result<Option<(Vec<RepoPath>, Vec<RepoPath>)>> {
-        let work = &transaction.after.work;
-        let is_gone =
-            |(_, edit): &(&RepoPath, &Edit)| edit.is_open_conflict() && edit.has_lost_its_file();
-        let written = work.edits.iter().filter(|(_, edit)| edit.new.is_some());
-        let mut files = BTreeSet::from_iter(written.map(|(path, _)| path.clone()));
-        let committed = work.stack.iter().flat_map(|commit| &commit.edits).filter(is_gone);
-        let mut gone = BTreeSet::from_iter(committed.map(|(path, _)| path.clone()));
-        if gone.is_empty() || files.is_empty() {
-            (gone, files) = Default::default();
-        }
-        let earlier = self.state.view.work.conflicts();
-        let (mut edits, mut paths) = (BTreeMap::new(), Vec::new());
-        for (path, edit) in work.layers().flatten().filter(is_gone) {
-            let old = earlier.get(path).and_then(|it| it.new).or(edit.files().last());
-            edits.extend(old.map(|_| (path, FileEdit { path: path.clone(), old, new: None })));
-            // A hidden file that was moved aside only seems gone, because the snapshot leaves it out.
-            paths.extend((!edit.is_untracked_aside()).then_some(path));
-        }
-        let mut moves =
-            moved_under_the_same_name(&self.disk, &transaction.ignored, paths.into_iter());
-        let found = Differences {
-            edits: edits.into_values().collect(),
-            ignored: transaction.ignored.clone(),
-            ..Differences::default()
-        };
-        for moved in self.doubtful_moves(&found, usize::MAX)? {
-            if let DoubtfulMove::NowIgnored { from, to } = moved {
-                moves.insert(from, to);
-            }
-        }
-        gone.extend(moves.keys().cloned());
-        files.extend(moves.into_values());
-        Ok((!gone.is_empty()).then(|| (Vec::from_iter(gone), Vec::from_iter(files))))
-    }
+/// The conflicted files of commits that are gone, and the uncommitted files that they may have become.
+/// Such a deletion may be half of a rename, so the user must confirm it by name.
+fn unclear_renames(work: &Work) -> Option<(Vec<RepoPath>, Vec<RepoPath>)> {
+    let written = work.edits.iter().filter(|(_, edit)| edit.new.is_some());
+    let files = Vec::from_iter(written.map(|(path, _)| path.clone()));
+    let committed = work.stack.iter().flat_map(|commit| &commit.edits);
+    let gone = committed.filter(|(_, edit)| edit.is_open_conflict() && edit.has_lost_its_file());
+    let gone = BTreeSet::from_iter(gone.map(|(path, _)| path.clone()));
+    (!gone.is_empty() && !files.is_empty()).then(|| (Vec::from_iter(gone), files))
 }

@@ -5,9 +5,11 @@
 //! replace a version that someone else has saved since. And when the draft has landed, a pull can tell
 //! what the commit has gained since the save, and keeps exactly that (see `landed`).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use trunkline_model::{ChangeId, DraftState, FileChange, Revision, Selection, Seq, VersionNumber};
+use trunkline_model::{
+    ChangeId, DraftState, FileChange, Revision, Selection, Seq, VersionNumber, net_changes,
+};
 use trunkline_protocol::{Draft, NewChangeset, Resends, SaveRequest, new_retry_id};
 
 use super::WorkingCopy;
@@ -284,31 +286,39 @@ impl WorkingCopy<'_> {
         Ok(records)
     }
 
-    /// Makes a stack of drafts the working copy's stack, and moves to its `base`. Commits that are
-    /// saved as drafts make way for it. Each of the three steps leaves a valid working copy.
+    /// Makes a stack of drafts the working copy's stack, and moves to its `base`, in one operation.
+    /// Commits that are saved as drafts make way for it. The drafts `to_restack` are only checked, so that
+    /// a refusal comes before anything has changed.
     pub fn take_drafts(
         &mut self,
         base: Seq,
         drafts: &[(NewChangeset, VersionNumber)],
+        to_restack: &[(NewChangeset, VersionNumber)],
     ) -> Result<()> {
         self.refuse_if_showing_draft()?;
         self.settle_land()?;
         self.finish_resolving()?;
         self.refuse_unsaved_work()?;
-        if !self.state.stack.is_empty() {
-            self.replace_stack(&[])?;
-            self.finish_resolving()?;
+        let changes = drafts.iter().flat_map(|(commit, _)| commit.changes.iter());
+        let files = changes.filter_map(|change| change.file);
+        self.contents.copy_from_cluster(&self.disk, files.clone())?;
+        self.note_taken_from_cluster(files)?;
+
+        let mut transaction =
+            if base == self.origin().base { self.begin()? } else { self.begin_moving_to(base)? };
+        let later = net_changes(to_restack.iter().flat_map(|(commit, _)| commit.changes.iter()));
+        let later = later.into_iter().filter_map(|it| Some((it.path, it.file?.mode)));
+        self.refuse_ignored_files_in_the_way_of(later, &transaction.ignored.clone().into())?;
+        let mut taken = work_of(drafts);
+        self.include_paths(&mut transaction, taken.paths().iter())?;
+        taken.anchor(&self.bases(&transaction, &taken.paths())?.new);
+        transaction.after.work.stack = taken.stack;
+        // The user may have saved a file since the check for unsaved work.
+        if !transaction.after.work.edits.is_empty() {
+            return Err(Error::UnsavedWork);
         }
-        if base != self.state.head.origin.base {
-            self.move_base(Command::Take, base, &BTreeMap::new())?;
-            self.finish_resolving()?;
-        }
-        let changes = || drafts.iter().flat_map(|(commit, _)| commit.changes.iter());
-        self.select(&changes().map(|change| change.path.clone()).collect())?;
-        self.finish_resolving()?;
-        self.contents.copy_from_cluster(&self.disk, changes().filter_map(|change| change.file))?;
-        self.note_taken_from_cluster(changes().filter_map(|change| change.file))?;
-        self.replace_stack(drafts)?;
+        transaction.drafts = records_of(drafts, base);
+        self.finish(Command::Take, transaction)?;
         self.finish_resolving().map(drop)
     }
 
@@ -416,18 +426,6 @@ impl WorkingCopy<'_> {
             Err(Error::Trunk(error)) if !error.is_retryable() => Err(Error::UnsavedWork),
             other => other.map(drop),
         }
-    }
-
-    /// Replaces the stack on the same base.
-    fn replace_stack(&mut self, drafts: &[(NewChangeset, VersionNumber)]) -> Result<()> {
-        let (mut transaction, mut taken) = (self.begin()?, work_of(drafts));
-        taken.anchor(&self.bases(&transaction, &taken.paths())?.new);
-        transaction.after.work.stack = taken.stack;
-        if !transaction.after.work.edits.is_empty() {
-            self.replay(&mut transaction)?;
-        }
-        transaction.drafts = records_of(drafts, self.origin().base);
-        self.finish(Command::Take, transaction)
     }
 }
 

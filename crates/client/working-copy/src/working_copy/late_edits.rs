@@ -262,7 +262,7 @@ impl WorkingCopy<'_> {
     }
 
     /// Plans to move the untracked file or folder at `path` out of the way of the `wanted` tree.
-    fn plan_aside(
+    pub(super) fn plan_aside(
         &mut self,
         transaction: &mut Transaction,
         wanted: &Tree<'_>,

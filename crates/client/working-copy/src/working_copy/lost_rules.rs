@@ -12,13 +12,10 @@ use trunkline_protocol::Manifest;
 
 use super::WorkingCopy;
 use super::transaction::Transaction;
-use crate::disk::{DiskEntry, folders_above};
-use crate::error::{Error, Result};
-use crate::files::FileEdit;
+use crate::disk::DiskEntry;
+use crate::error::Result;
 use crate::ignores::{Ignores, OuterFiles};
-use crate::scan::Differences;
 use crate::state::Command;
-use crate::work::file_edits;
 
 impl WorkingCopy<'_> {
     /// The files that have lost their ignore rule. They do not land, and `release` keeps them, until
@@ -60,77 +57,6 @@ impl WorkingCopy<'_> {
         Ok(())
     }
 
-    /// The new files among `edits` that a rule hid until their folder moved.
-    fn uncovered_by(&self, edits: Vec<FileEdit>) -> Result<Vec<RepoPath>> {
-        // Without ignored files, the search finds no other kind of move.
-        let moves = self.doubtful_moves(&Differences { edits, ..Differences::default() }, 0)?;
-        Ok(moves.iter().map(|moved| moved.changed_path().clone()).collect())
-    }
-
-    /// Notes such files, in memory, if the transaction may take away an edit or a rule that shows their move.
-    pub(super) fn note_uncovered_files(
-        &mut self,
-        transaction: &Transaction,
-        writes_rules: bool,
-    ) -> Result<()> {
-        let (before, after) = (&transaction.before.work.edits, &transaction.after.work.edits);
-        let stays = |path: &RepoPath| after.get(path).is_some_and(|edit| edit.is_plain());
-        if (writes_rules || !before.keys().all(stays))
-            && after.values().any(|edit| edit.old.is_none())
-        {
-            let mut uncovered = self.uncovered_by(file_edits(before))?;
-            // If edits only go away, the working files can tell already which moves will still show.
-            let only_removes_edits = !writes_rules
-                && transaction.after.work.is_settled()
-                && after.iter().all(|(path, edit)| before.get(path) == Some(edit));
-            if only_removes_edits && !uncovered.is_empty() {
-                // A file's identity does not count here, because the next save may change it.
-                let left = Differences { edits: file_edits(after), ..Differences::default() };
-                let moves = self.moves_that_edits_show(&left, 0)?;
-                let in_doubt = BTreeSet::from_iter(moves.iter().map(|it| it.changed_path()));
-                uncovered.retain(|path| !in_doubt.contains(path));
-            }
-            self.state.head.formerly_ignored.extend(uncovered.into_iter().filter(stays));
-        }
-        Ok(())
-    }
-
-    /// Stops hiding such files, in memory, if the transaction brings back the signs of their move.
-    /// A commit then refuses them again. If that cannot be checked, they stay hidden.
-    pub(super) fn show_uncovered_files(&mut self, transaction: &mut Transaction) {
-        let work = &transaction.after.work.edits;
-        let added = work.iter().filter(|(_, edit)| edit.old.is_none());
-        let folders = folders_above(added.map(|(path, _)| path));
-        let is_near = |path: &&RepoPath| path.parents().any(|folder| folders.contains(&folder));
-        let near = Vec::from_iter(self.state.head.formerly_ignored.iter().filter(is_near));
-        if near.is_empty() {
-            return;
-        }
-        let mut edits = file_edits(work);
-        for path in near.into_iter().filter(|path| !work.contains_key(path)) {
-            if let Ok(new @ Some(_)) = self.disk.file(path) {
-                edits.push(FileEdit { path: path.clone(), old: None, new });
-            }
-        }
-        edits.sort_by(|left, right| left.path.cmp(&right.path));
-        let doubtful = BTreeSet::from_iter(self.uncovered_by(edits).unwrap_or_default());
-        self.state.head.formerly_ignored.retain(|path| !doubtful.contains(path));
-        transaction.ignored.retain(|path| !doubtful.contains(path));
-    }
-
-    /// Notes such files, in memory, before a command removes the selected new files. Leaves out those
-    /// that are selected by their own names.
-    pub(super) fn spare_uncovered_files(&mut self, selection: &Selection) -> Result<()> {
-        let mut uncovered = match self.edits(&Selection::everything()) {
-            // The user must be able to revert such rules.
-            Err(Error::RulesTooLarge(_)) => return Ok(()),
-            edits => self.uncovered_by(edits?)?,
-        };
-        uncovered.retain(|it| selection.covers(it) && selection.paths().binary_search(it).is_err());
-        self.state.head.formerly_ignored.extend(uncovered);
-        Ok(())
-    }
-
     pub(super) fn is_kept_hidden(&self, path: &RepoPath) -> bool {
         self.state.head.formerly_ignored.contains(path) && !self.state.view.tracked.contains(path)
     }
@@ -164,6 +90,10 @@ impl WorkingCopy<'_> {
         // If the folder cannot be read now, it is hidden as a whole.
         let hidden = find().unwrap_or_else(|_| vec![aside.clone()]);
         self.state.head.formerly_ignored.extend(hidden);
+        // `release` must keep a hidden new file under its next name too.
+        let new = self.noted_as_new().filter(|file| path.covers(file));
+        let new = Vec::from_iter(new.flat_map(|file| file.moved_with(path, aside)));
+        self.note_possibly_new(new);
     }
 
     /// Forgets the noted files for which the new rules change nothing, and replaces the other folders by
@@ -219,7 +149,7 @@ impl WorkingCopy<'_> {
     }
 
     /// The files at or beneath these paths that the `rules` do not hide.
-    fn files_within(
+    pub(super) fn files_within(
         &self,
         mut left: Vec<RepoPath>,
         mut rules: Option<&mut Ignores<'_>>,

@@ -11,6 +11,7 @@ mod conflicts;
 mod draft_records;
 mod drafts;
 mod history;
+mod ignored_in_the_way;
 mod land;
 mod landed;
 mod late_edits;
@@ -34,24 +35,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
-use trunkline_model::{FileEntry, RenameSearch, RepoPath, Selection, Seq, TrunkId};
+use trunkline_model::{FileEntry, RepoPath, Selection, Seq, TrunkId};
 use trunkline_protocol::NewChangeset;
 
 use crate::contents::{ContentStore, displaced_folder, sole_copy_folders};
 use crate::disk::{Disk, STATE_FOLDER};
-use crate::error::{DoubtfulMove, Error, Result, display_path};
+use crate::error::{Error, Result, display_path};
 use crate::files::{FileEdit, FileList, Rename};
 use crate::git_guard::guard_from_git;
 use crate::held_open;
 use crate::host::{ChangedPaths, WorkingCopyHost};
 use crate::ignores::Ignores;
-use crate::limits::STATUS_IGNORED_FILES_MAX;
 use crate::lock::WorkingCopyLock;
 use crate::merge::Merger;
-use crate::moves::MoveSearch;
 use crate::renames;
 use crate::scan::{Differences, compare};
-use crate::seen_ignored::SeenIgnored;
 use crate::state::{LandStatus, Layout, Origin, State};
 use crate::work::{Outcomes, short_id};
 
@@ -81,6 +79,8 @@ pub struct WorkingCopy<'a> {
     just_displaced: Option<PathBuf>,
     /// The new files that this command has committed.
     just_added: Vec<RepoPath>,
+    /// The files whose deletion this command has committed.
+    just_deleted: Vec<RepoPath>,
     /// The renames that this command has followed in a merge.
     just_followed: BTreeMap<RepoPath, RepoPath>,
     just_left_out: Vec<RepoPath>,
@@ -109,8 +109,6 @@ pub struct WorkingCopyStatus {
     pub nested: Vec<RepoPath>,
     /// Whether some ignore rules could not be fetched, so that an added file may be an ignored one.
     pub lacks_rules: bool,
-    /// The files that seem to have moved across an ignore rule.
-    pub doubtful_moves: Vec<DoubtfulMove>,
 }
 
 /// The root of the working copy that holds the folder `start`.
@@ -227,6 +225,7 @@ impl<'a> WorkingCopy<'a> {
             maybe_not_copied: Vec::new(),
             just_displaced: None,
             just_added: Vec::new(),
+            just_deleted: Vec::new(),
             just_followed: BTreeMap::new(),
             just_left_out: Vec::new(),
             just_set_aside: Vec::new(),
@@ -278,7 +277,6 @@ impl<'a> WorkingCopy<'a> {
     pub fn status(&self, selection: &Selection) -> Result<WorkingCopyStatus> {
         let found = self.differences(selection)?;
         self.note_ancestors(&found, selection);
-        let doubtful_moves = self.doubtful_moves(&found, STATUS_IGNORED_FILES_MAX)?;
         let Differences { edits, filled_links, nested, lacks_rules, .. } = found;
         let unresolved = self.open_conflicts()?;
         let committed = self.state.view.work.stack.iter().flat_map(|commit| &commit.edits);
@@ -286,66 +284,7 @@ impl<'a> WorkingCopy<'a> {
         let is_resolved =
             |path: &&RepoPath| selection.covers(path) && !unresolved.contains_key(*path);
         let resolutions = Vec::from_iter(BTreeSet::from_iter(awaited.filter(is_resolved).cloned()));
-        Ok(WorkingCopyStatus {
-            edits,
-            unresolved,
-            resolutions,
-            filled_links,
-            nested,
-            lacks_rules,
-            doubtful_moves,
-        })
-    }
-
-    fn doubtful_moves(
-        &self,
-        found: &Differences,
-        ignored_files_max: usize,
-    ) -> Result<Vec<DoubtfulMove>> {
-        let mut moves = self.moves_that_edits_show(found, ignored_files_max)?;
-        let known = BTreeSet::from_iter(moves.iter().map(|moved| moved.changed_path().clone()));
-        let recognized = self.seen_ignored().uncovered_files(&found.edits);
-        moves.extend(recognized.into_iter().filter(|moved| !known.contains(moved.changed_path())));
-        // The user has already asked for such a new file.
-        moves.retain(|moved| !self.state.view.tracked.contains(moved.changed_path()));
-        Ok(moves)
-    }
-
-    fn moves_that_edits_show(
-        &self,
-        found: &Differences,
-        ignored_files_max: usize,
-    ) -> Result<Vec<DoubtfulMove>> {
-        let search = MoveSearch {
-            disk: &self.disk,
-            ignores: self.ignores(),
-            edits: &found.edits,
-            ignored: &found.ignored,
-            ignored_files_max,
-            mount: (self.origin().layout == Layout::Mount).then_some(self.host),
-            // A move that is only likely may uncover an ignored file too.
-            find_renames: &|edits| {
-                renames::as_pairs(self.search_renames_without_waiting(edits).guess())
-            },
-        };
-        search.doubtful_moves()
-    }
-
-    /// Fails if a selected change may come from a move across an ignore rule, unless it is selected
-    /// by its own name. Gives the files that such a move has uncovered, and that are not selected.
-    fn refuse_doubtful_moves(
-        &self,
-        found: &Differences,
-        selection: &Selection,
-    ) -> Result<Vec<RepoPath>> {
-        let (mut moves, mut uncovered) = (self.doubtful_moves(found, usize::MAX)?, Vec::new());
-        for moved in moves.extract_if(.., |moved| !selection.covers(moved.changed_path())) {
-            if let DoubtfulMove::NoLongerIgnored { to, .. } = moved {
-                uncovered.push(to);
-            }
-        }
-        moves.retain(|moved| selection.paths().binary_search(moved.changed_path()).is_err());
-        if moves.is_empty() { Ok(uncovered) } else { Err(Error::DoubtfulMoves(moves)) }
+        Ok(WorkingCopyStatus { edits, unresolved, resolutions, filled_links, nested, lacks_rules })
     }
 
     /// Whether there are local commits or changed files.
@@ -376,19 +315,12 @@ impl<'a> WorkingCopy<'a> {
     }
 
     fn differences(&self, selection: &Selection) -> Result<Differences> {
-        let found = self.differences_where(&self.host.touched()?, selection, self.ignores())?;
-        let is_complete = selection.covers(&RepoPath::root()) && !found.lacks_rules;
-        self.seen_ignored().note_scan(&found.ignored, is_complete.then_some(&found.edits));
-        Ok(found)
+        self.differences_where(&self.host.touched()?, selection, self.ignores())
     }
 
     fn ignores(&self) -> Ignores<'_> {
         Ignores::new(&self.disk, &self.state.head.origin, Some(self.host))
             .hiding(Some(&self.state.head.formerly_ignored))
-    }
-
-    fn seen_ignored(&self) -> SeenIgnored<'_> {
-        SeenIgnored::load(&self.disk, self.origin().layout)
     }
 
     fn differences_where(
@@ -467,9 +399,7 @@ impl<'a> WorkingCopy<'a> {
         for path in selection.paths() {
             absent.extend(self.disk.stat(path)?.is_none().then(|| path.clone()));
         }
-        let vanished = self.state.head.vanished.iter().flat_map(BTreeMap::keys);
-        let noted = vanished.chain(&self.state.view.tracked);
-        absent.retain(|path| noted.clone().all(|it| it != path));
+        absent.retain(|path| !self.state.view.tracked.contains(path));
         if !absent.is_empty() {
             let (base, stack) = (self.base(&absent.clone().into())?, self.state.stack_changes());
             let is_committed = |path: &RepoPath| stack.iter().any(|it| path.covers(&it.path));
@@ -534,13 +464,10 @@ impl<'a> WorkingCopy<'a> {
 
     /// Like [`Self::renames`], but leaves out the edited files if the trunk does not answer soon.
     pub fn renames_without_waiting(&self, edits: &[FileEdit]) -> Vec<Rename> {
-        renames::as_pairs(self.search_renames_without_waiting(edits).finish())
-    }
-
-    fn search_renames_without_waiting(&self, edits: &[FileEdit]) -> RenameSearch {
         let read = |path: &RepoPath, file: &FileEntry| self.read_working_file(path, file);
         let can_read = |files| self.contents.prefetch_soon(files);
-        renames::search_if_readable(edits, &self.contents, &read, can_read)
+        let search = renames::search_if_readable(edits, &self.contents, &read, can_read);
+        renames::as_pairs(search.finish())
     }
 
     fn save(&mut self) -> Result<()> {

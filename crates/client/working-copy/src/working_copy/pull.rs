@@ -98,6 +98,20 @@ impl WorkingCopy<'_> {
         self.finish_resolving()?.then_some(()).ok_or(Error::NoUnfinishedPull)
     }
 
+    /// Begins a transaction that moves the base to `to`. Its work has yet to be replayed there.
+    pub(super) fn begin_moving_to(&self, to: Seq) -> Result<Transaction> {
+        let from = self.origin().clone();
+        let (manifest, changes_outer_rules) = match from.layout {
+            Layout::Checkout => self.selected_changes(to)?,
+            Layout::Mount => (self.host.touched_since(to, from.base)?, false),
+        };
+        from.check_base(manifest.since_id)?;
+        let mut transaction =
+            Transaction { changes_outer_rules, base_changes: manifest.items, ..self.begin()? };
+        transaction.after.origin = Origin { base: to, base_id: manifest.at_id, ..from };
+        Ok(transaction)
+    }
+
     /// Moves the work to the base `to`, which has the `landed` commits.
     pub(super) fn move_base(
         &mut self,
@@ -105,16 +119,8 @@ impl WorkingCopy<'_> {
         to: Seq,
         landed: &BTreeMap<ChangeId, Land>,
     ) -> Result<PullOutcome> {
-        let from = self.origin().clone();
-        let (manifest, changes_outer_rules) = match from.layout {
-            Layout::Checkout => self.selected_changes(to)?,
-            Layout::Mount => (self.host.touched_since(to, from.base)?, false),
-        };
-        from.check_base(manifest.since_id)?;
-        let file_count = manifest.items.len();
-        let mut transaction =
-            Transaction { changes_outer_rules, base_changes: manifest.items, ..self.begin()? };
-        transaction.after.origin = Origin { base: to, base_id: manifest.at_id, ..from };
+        let mut transaction = self.begin_moving_to(to)?;
+        let file_count = transaction.base_changes.len();
         let mut remainders = BTreeSet::new();
         if !landed.is_empty() {
             let base =
@@ -270,15 +276,7 @@ impl WorkingCopy<'_> {
         let local = Selection::from_iter(work.paths());
         renames.retain(|_, to| !local.overlaps(to));
 
-        let origin = &mut transaction.after.origin;
-        let outside = Selection::from_iter(
-            renames.values().filter(|to| !origin.selection.covers(to)).cloned(),
-        );
-        if !outside.paths().is_empty() {
-            transaction.base_changes.extend(origin.fetch_base(self.host, &outside)?);
-            transaction.base_changes.sort_unstable_by(|left, right| left.path.cmp(&right.path));
-            origin.selection = [origin.selection.paths(), outside.paths()].concat().into();
-        }
+        self.include_paths(transaction, renames.values())?;
         if !renames.is_empty() {
             // A rename onto an existing file counts as a deletion.
             let bases = self.bases(transaction, renames.values())?;
@@ -288,6 +286,26 @@ impl WorkingCopy<'_> {
             });
         }
         Ok(renames)
+    }
+
+    /// Makes the transaction add these paths to a checkout, with the new base's files there.
+    pub(super) fn include_paths<'p>(
+        &self,
+        transaction: &mut Transaction,
+        paths: impl Iterator<Item = &'p RepoPath>,
+    ) -> Result<()> {
+        let origin = &mut transaction.after.origin;
+        let outside =
+            Selection::from_iter(paths.filter(|it| !origin.selection.covers(it)).cloned());
+        if !outside.paths().is_empty() {
+            // A path may be a folder above some that the checkout has already.
+            let mut files = origin.fetch_base(self.host, &outside)?;
+            files.retain(|file| !origin.selection.covers(&file.path));
+            transaction.base_changes.extend(files);
+            transaction.base_changes.sort_unstable_by(|left, right| left.path.cmp(&right.path));
+            origin.selection = [origin.selection.paths(), outside.paths()].concat().into();
+        }
+        Ok(())
     }
 
     /// Adds files and folders to a checkout. Gives the conflicts with local files of the same names.

@@ -64,10 +64,6 @@ impl WorkingCopy<'_> {
         if !formerly_ignored.is_empty() {
             return Err(Error::FormerlyIgnored(formerly_ignored));
         }
-        let vanished = self.possibly_hidden()?;
-        if !vanished.is_empty() {
-            return Err(Error::Vanished(vanished));
-        }
         self.sole_copies()?.pop().map_or(Ok(()), |folder| Err(Error::HoldsSoleCopies(folder)))
     }
 

@@ -4,7 +4,7 @@
 //! changes despite a rule, until they are committed or gone. It also lists new files that a pulled rule
 //! has begun to hide, so that `release` does not remove them.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::BTreeSet;
 
 use trunkline_model::{RepoPath, Selection};
 
@@ -13,19 +13,8 @@ use super::transaction::{Bases, Transaction};
 use crate::disk::DiskEntry;
 use crate::error::Result;
 use crate::files::FileEdit;
-use crate::moves::{group_by, ignored_files, moved_under_the_same_name};
-use crate::state::{Command, Layout};
+use crate::state::Command;
 use crate::work::{Layer, layer_of};
-
-/// Files that count as work although they may be ignored, and are no longer where they were.
-#[derive(Default)]
-struct MissingFiles {
-    old_names: BTreeSet<RepoPath>,
-    /// The ignored files that have the content or the name of one of them.
-    new_names: Vec<RepoPath>,
-    /// Those whose content no file has, with the time at which they were last seen.
-    vanished: BTreeMap<RepoPath, i64>,
-}
 
 impl WorkingCopy<'_> {
     /// Makes the selected files count as changes although they are ignored, and names those that
@@ -47,52 +36,23 @@ impl WorkingCopy<'_> {
         }
         files.sort_unstable();
         let (hidden, mut transaction) = (self.possibly_ignored_among(files.iter())?, self.begin()?);
-        let left = self.follow_hidden_files()?;
-        transaction.after.tracked.retain(|path| !left.contains(path));
+        transaction.after.tracked.retain(|path| !self.is_gone(path));
         self.add_to_snapshot(&mut transaction, &hidden)?;
         transaction.after.tracked.extend(hidden.iter().cloned());
-        transaction.dismissed = self.dismiss_vanished(|path| hidden.binary_search(path).is_ok());
         self.finish(Command::Track, transaction).map(|()| hidden)
     }
 
     /// Lets the rules hide the selected files again, unless the tip has them, and names them.
     pub fn untrack(&mut self, selection: &Selection) -> Result<Vec<RepoPath>> {
-        let left = self.follow_hidden_files()?;
         let mut paths = self.newly_ignored()?;
         paths.retain(|path| selection.covers(path));
         self.retain_newly_ignored(|path| !selection.covers(path));
-        let dismissed = self.dismiss_vanished(|path| selection.covers(path));
-        paths.extend(dismissed.keys().cloned());
-        let mut transaction = Transaction { dismissed, ..self.begin()? };
-        transaction.after.tracked.retain(|path| !left.contains(path));
+        let mut transaction = self.begin()?;
+        transaction.after.tracked.retain(|path| !self.is_gone(path));
         // `undo` finds the files that it must protect again in the snapshot.
         self.add_to_snapshot(&mut transaction, &paths)?;
         paths.extend(transaction.after.tracked.extract_if(.., |path| selection.covers(path)));
         self.finish(Command::Track, transaction).map(|()| paths)
-    }
-
-    /// Drops these notes of vanished files, in memory, and gives them.
-    fn dismiss_vanished(
-        &mut self,
-        is_meant: impl Fn(&RepoPath) -> bool,
-    ) -> BTreeMap<RepoPath, i64> {
-        let mut notes = self.state.head.vanished.take().unwrap_or_default();
-        let dismissed = notes.extract_if(.., |path, _| is_meant(path)).collect();
-        self.state.head.vanished = Some(notes).filter(|it| !it.is_empty());
-        dismissed
-    }
-
-    /// Brings back, in memory, the notes that the operation `number` and later ones have dropped.
-    pub(super) fn recall_vanished(&mut self, number: u64) -> Result<()> {
-        let head = &mut self.state.head;
-        for number in (number..=head.newest()).rev() {
-            if head.entry(number).is_some_and(|entry| entry.command == Command::Track)
-                && let Some(notes) = head.read(&self.disk.state_folder(), number)?.dismissed
-            {
-                head.vanished.get_or_insert_default().extend(notes);
-            }
-        }
-        Ok(())
     }
 
     /// Prepares the `undo` of [`Self::untrack`]. The files that it has hidden are missing from the new
@@ -125,7 +85,7 @@ impl WorkingCopy<'_> {
     }
 
     /// The files that have been noted as newly ignored or as possibly new.
-    fn noted_as_new(&self) -> impl Iterator<Item = &RepoPath> {
+    pub(super) fn noted_as_new(&self) -> impl Iterator<Item = &RepoPath> {
         self.state.head.newly_ignored.iter().chain(self.state.head.possibly_new.iter().flatten())
     }
 
@@ -139,7 +99,7 @@ impl WorkingCopy<'_> {
     }
 
     /// Stores these ignored files, and gives the edits that add them.
-    fn snapshot_of_hidden(&self, paths: &[RepoPath]) -> Result<Layer> {
+    pub(super) fn snapshot_of_hidden(&self, paths: &[RepoPath]) -> Result<Layer> {
         let unread = |path: &RepoPath| FileEdit { path: path.clone(), old: None, new: None };
         let stored = self.store_contents(paths.iter().map(unread).collect())?;
         Ok(layer_of(stored.into_iter().filter(|edit| edit.new.is_some())))
@@ -213,100 +173,22 @@ impl WorkingCopy<'_> {
         Ok((ignored, ignores.lacks_rules()))
     }
 
-    /// Looks for the tracked and the newly ignored files that have left their names since the last operation.
-    fn missing_files(&self) -> Result<MissingFiles> {
-        let noted = self.state.view.tracked.iter().chain(self.noted_as_new());
-        let is_gone =
-            |path: &&RepoPath| matches!(self.disk.stat(path), Ok(None | Some(DiskEntry::Folder)));
-        let old_names = BTreeSet::from_iter(noted.filter(is_gone).cloned());
-        if old_names.is_empty() || self.state.head.pending.is_some() {
-            return Ok(MissingFiles::default());
+    /// Forgets, in memory, the hidden new files that are gone, so that a later file at such a path is an
+    /// ordinary ignored one. During a move, a file may have yet to arrive.
+    pub(super) fn forget_missing_new_files(&mut self) {
+        if self.state.head.pending.is_none() {
+            let gone = self.noted_as_new().filter(|path| self.is_gone(path));
+            let gone = BTreeSet::from_iter(gone.cloned());
+            self.retain_newly_ignored(|path| !gone.contains(path));
         }
-        let found = self.differences(&Selection::everything())?;
-        let seen_ns = self.state.head.newest_stamp_ns(&self.disk.state_folder());
-        let last_version =
-            |path| self.state.view.work.uncommitted().filter_map(|it| it.get(path)?.new).last();
-        let sizes =
-            BTreeSet::from_iter(old_names.iter().filter_map(last_version).map(|it| it.size));
-        let names = HashSet::<_>::from_iter(old_names.iter().map(RepoPath::name));
-        // Each content has one item for each file that holds it, with the file's name if that is ignored.
-        let mut holders = HashMap::<_, Vec<_>>::new();
-        for (path, stat) in ignored_files(&self.disk, &found.ignored, usize::MAX) {
-            if sizes.contains(&stat.size)
-                && (stat.ctime_ns >= seen_ns.into()
-                    || names.contains(&path.name()) && self.may_have_moved_since(&path, seen_ns))
-                && let Ok(file) = self.disk.identify(&path, stat.mode)
-            {
-                holders.entry(file.content).or_default().push(Some(path));
-            }
-        }
-        let added =
-            found.edits.iter().filter(|it| it.old.is_none() && last_version(&it.path).is_none());
-        for file in added.filter_map(|edit| edit.new) {
-            holders.entry(file.content).or_default().push(None);
-        }
-        let (mut new_names, mut unexplained) = (Vec::new(), Vec::new());
-        for path in &old_names {
-            let file = last_version(path).filter(|file| file.size > 0);
-            match file.and_then(|file| holders.get_mut(&file.content)?.pop()) {
-                Some(ignored_name) => new_names.extend(ignored_name),
-                None => unexplained.push(path),
-            }
-        }
-        let namesakes =
-            moved_under_the_same_name(&self.disk, &found.ignored, unexplained.iter().copied());
-        new_names
-            .extend(namesakes.into_values().filter(|it| self.may_have_moved_since(it, seen_ns)));
-        let vanished = self.possibly_ignored_among(unexplained.into_iter())?;
-        let vanished = vanished.into_iter().map(|path| (path, seen_ns)).collect();
-        Ok(MissingFiles { old_names: old_names.clone(), new_names, vanished })
     }
 
-    /// Notes what has become of such files, in memory, before their old names are forgotten. Gives those.
-    pub(super) fn follow_hidden_files(&mut self) -> Result<BTreeSet<RepoPath>> {
-        let MissingFiles { old_names, new_names, mut vanished } = self.missing_files()?;
-        self.retain_newly_ignored(|path| !old_names.contains(path));
-        self.note_possibly_new(new_names);
-        let head = &mut self.state.head;
-        vanished.extend(head.vanished.take().into_iter().flatten());
-        head.vanished = Some(vanished).filter(|it| !it.is_empty());
-        Ok(old_names)
+    fn is_gone(&self, path: &RepoPath) -> bool {
+        matches!(self.disk.stat(path), Ok(None | Some(DiskEntry::Folder)))
     }
 
-    /// The vanished files that an ignored file could be, whatever that holds. A rename stamps a file,
-    /// and the move of a folder leaves the names of its files as they are.
-    pub(super) fn possibly_hidden(&self) -> Result<Vec<RepoPath>> {
-        let mut vanished = self.missing_files()?.vanished;
-        vanished.extend(self.state.head.vanished.clone().into_iter().flatten());
-        if !vanished.is_empty() {
-            let ignored = self.differences(&Selection::everything())?.ignored;
-            let files = ignored_files(&self.disk, &ignored, usize::MAX);
-            let paths = Vec::from_iter(files.iter().map(|(path, _)| path.clone()));
-            let by_name = group_by(&paths, RepoPath::name);
-            let newest_ns = files.iter().map(|(_, stat)| stat.ctime_ns).max();
-            vanished.retain(|path, seen_ns| {
-                let mut namesakes = by_name.get(&path.name()).into_iter().flatten();
-                newest_ns >= Some((*seen_ns).into())
-                    || namesakes.any(|it| self.may_have_moved_since(it, *seen_ns))
-            });
-        }
-        Ok(vanished.into_keys().collect())
-    }
-
-    /// Whether the file or a folder above it has been stamped since then. A mount may set no stamps.
-    fn may_have_moved_since(&self, path: &RepoPath, time_ns: i64) -> bool {
-        let is_old = |stamp_ns: i128| stamp_ns < time_ns.into();
-        let is_old_folder = |path: RepoPath| {
-            self.disk.folder(&path).ok().flatten().and_then(|it| it.ctime_ns()).is_some_and(is_old)
-        };
-        self.origin().layout == Layout::Mount
-            || !matches!(self.disk.stat(path), Ok(Some(DiskEntry::File(it))) if is_old(it.ctime_ns))
-            || !path.parents().filter(|folder| !folder.is_root()).all(is_old_folder)
-    }
-
-    /// New files that counted as changes until a pull brought a rule that ignores them, or until they
-    /// moved. They do not land, but `release` keeps them until the user has tracked,
-    /// untracked or removed them.
+    /// New files that counted as changes until a pull brought a rule that ignores them. They do not
+    /// land, but `release` keeps them until the user has tracked, untracked or removed them.
     pub fn newly_ignored(&self) -> Result<Vec<RepoPath>> {
         let mut files = self.hidden_new_files()?;
         // A possibly new file that has lost its rule is reported as such.
@@ -319,8 +201,7 @@ impl WorkingCopy<'_> {
     /// The newly ignored and the possibly new files that are still there and hidden.
     pub(super) fn hidden_new_files(&self) -> Result<Vec<RepoPath>> {
         let mut present = Vec::new();
-        let moved = self.missing_files()?.new_names.into_iter();
-        for path in BTreeSet::from_iter(moved.chain(self.noted_as_new().cloned())) {
+        for path in BTreeSet::from_iter(self.noted_as_new().cloned()) {
             if let Some(DiskEntry::File(_)) = self.disk.stat(&path)? {
                 present.push(path);
             }

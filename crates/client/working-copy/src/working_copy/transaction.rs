@@ -5,7 +5,7 @@
 //! Every file that a step replaces is therefore in the log or on the trunk, and the move leaves alone
 //! whatever else it finds (see `late_edits`).
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use rustix::io::Errno;
@@ -51,8 +51,6 @@ pub(super) struct Transaction {
     pub(super) taken_out: Outcomes,
     /// The records of drafts that take effect along with the commits that they describe.
     pub(super) drafts: DraftRecords,
-    /// The notes of vanished files that the command has dropped.
-    pub(super) dismissed: BTreeMap<RepoPath, i64>,
 }
 
 /// The two bases of a transaction. A mount's have only the files near its work.
@@ -76,7 +74,6 @@ impl Transaction {
             purged: Vec::new(),
             taken_out: Outcomes::new(),
             drafts: DraftRecords::new(),
-            dismissed: BTreeMap::new(),
             changes_outer_rules,
             disk_move,
         }
@@ -228,10 +225,7 @@ impl WorkingCopy<'_> {
         let folder = self.disk.state_folder();
         self.refuse_beside_blocked_move(&transaction)?;
         refuse_link_conflicts(&transaction.after.work)?;
-        if command != Command::Track {
-            self.follow_hidden_files()?;
-        }
-        let notices = self.withdraw_what_leaves(command, &transaction)?;
+        self.forget_missing_new_files();
         let bases = self.bases(&transaction, transaction.untracked.keys())?;
         let mut on_disk = transaction.before.work.shown(&bases.old);
         let mut wanted = transaction.after.work.shown(&bases.new);
@@ -257,10 +251,10 @@ impl WorkingCopy<'_> {
                 on_disk.set(path, None);
             }
         }
-        let mut planned = DiskMove {
-            steps: on_disk.edits_to(&wanted, &bases.edits),
-            ..transaction.disk_move.clone()
-        };
+        let steps = on_disk.edits_to(&wanted, &bases.edits);
+        self.spare_ignored_files(command, &mut transaction, &steps, &wanted)?;
+        let notices = self.withdraw_what_leaves(command, &transaction)?;
+        let mut planned = DiskMove { steps, ..transaction.disk_move.clone() };
         let (old, new) = (&transaction.before.origin, &transaction.after.origin);
         let (is_mount, is_on_same_base) = (old.layout == Layout::Mount, old.base_id == new.base_id);
         if is_mount && !is_on_same_base {
@@ -302,17 +296,10 @@ impl WorkingCopy<'_> {
         self.keep_tracked(command, &mut transaction, &bases)?;
         let changed = transaction.base_changes.iter().map(|change| &change.path);
         let mut changed = changed.chain(planned.steps.iter().map(|step| &step.path));
-        let writes_rules = transaction.changes_outer_rules || changed.any(is_rules_path);
         // The rules may have changed since the work was shelved.
-        let changes_rules = writes_rules || command == Command::Unshelve;
-        if !planned.steps.is_empty() || !is_on_same_base {
-            self.note_uncovered_files(&transaction, writes_rules)?;
-            if !writes_rules
-                && matches!(command, Command::Undo(_) | Command::Restore(_) | Command::Unshelve)
-            {
-                self.show_uncovered_files(&mut transaction);
-            }
-        }
+        let changes_rules = transaction.changes_outer_rules
+            || changed.any(is_rules_path)
+            || command == Command::Unshelve;
         if changes_rules {
             self.note_change_of_rules(command, &mut transaction)?;
         }
@@ -326,18 +313,11 @@ impl WorkingCopy<'_> {
         }
         self.note_outcome(command, &mut transaction, &planned, number);
 
-        let Transaction { before, after, base_changes, purged, drafts, dismissed, .. } =
-            transaction;
-        let is_committed = |(path, edit): &(&RepoPath, &Edit)| {
-            matches!(command, Command::Commit | Command::Amend)
-                && edit.old.is_none()
-                && !after.work.edits.contains_key(*path)
-        };
-        let committed = before.work.edits.iter().filter(is_committed);
-        let committed = Vec::from_iter(committed.map(|(path, _)| path.clone()));
+        let Transaction { before, after, base_changes, purged, drafts, .. } = transaction;
         let replaced_drafts = self.replace_draft_records(drafts);
         let asides = planned.asides.clone();
         let is_needed = changes_rules
+            || !planned.asides.is_empty()
             || !planned.move_back.is_empty()
             || !planned.steps.is_empty()
             || !planned.raced.is_empty()
@@ -352,7 +332,7 @@ impl WorkingCopy<'_> {
             asides,
             replaced_drafts,
             equal_ignored: Some(equal_ignored).filter(|files| !files.is_empty()),
-            dismissed: Some(dismissed).filter(|notes| !notes.is_empty()),
+            retired_dismissals: None,
         };
         self.state.append(
             &folder,
@@ -361,9 +341,6 @@ impl WorkingCopy<'_> {
             if is_mount { Vec::new() } else { base_changes },
         )?;
         self.listed = (!is_mount).then_some(bases.new).map(Into::into).unwrap_or_default();
-        let committed = Vec::from_iter(&committed);
-        let head = &self.state.head;
-        self.seen_ignored().note_operation(&head.log, &head.formerly_ignored, &committed);
         self.just_left_out.extend(purged);
         notices.into_iter().for_each(|notice| self.host.tell(notice));
         self.owes_snapshot = false;
@@ -452,7 +429,7 @@ impl WorkingCopy<'_> {
             asides: Vec::new(),
             replaced_drafts: None,
             equal_ignored: None,
-            dismissed: None,
+            retired_dismissals: None,
         };
         self.state.append(&folder, Command::Snapshot, operation, Vec::new())
     }

@@ -1,15 +1,15 @@
 //! Going back in the operation log, and putting work on shelves.
 
 use std::collections::{BTreeMap, HashSet};
+use std::ops::RangeInclusive;
 
 use trunkline_model::{FileChange, RepoPath, Selection, Seq};
 
 use super::WorkingCopy;
 use super::transaction::{Bases, Transaction};
 
-use crate::disk::DiskEntry;
 use crate::error::{Error, LaterChange, Result};
-use crate::files::{FileEdit, FileList, Rename, is_aside_name, name_before_aside};
+use crate::files::{FileEdit, FileList, Rename, is_aside_name};
 use crate::lineage::Lineage;
 use crate::state::{Command, Layout, LogEntry, Operation, Origin, Shelf, View};
 use crate::work::{Departures, Edit, Layer, Outcomes, TrunkMoves, Work, fold, layer_of};
@@ -43,8 +43,8 @@ impl WorkingCopy<'_> {
         let mut then = read(last_part)?.after;
         if entry.command == Command::Track {
             self.take_back_untracking(&mut transaction)?;
-            self.recall_vanished(entry.number)?;
         }
+        self.take_back_hiding(entry.number..=last_part, &mut transaction, &mut then.work)?;
         let now = &transaction.before.work;
         let bases = self.bases(&transaction, &then.work.paths())?;
         if then.lacks_old_files {
@@ -95,6 +95,33 @@ impl WorkingCopy<'_> {
             })?;
         }
         self.finish(Command::Undo(entry.number), transaction).map(|()| entry)
+    }
+
+    /// One of a command's `parts` may bring a rule that hides new files from the next part's snapshot. Those
+    /// files are work that has stayed on disk, so this adds them to the command's result and to the `undo`.
+    fn take_back_hiding(
+        &self,
+        parts: RangeInclusive<u64>,
+        undo: &mut Transaction,
+        result: &mut Work,
+    ) -> Result<()> {
+        let read = |number| self.state.head.read(&self.disk.state_folder(), number);
+        let (ignored, in_snapshot) =
+            (Selection::from(undo.ignored.clone()), undo.before.work.paths());
+        for number in *parts.start()..*parts.end() {
+            let (mut hidden, seen) =
+                (read(number)?.after.work.edits, read(number + 1)?.before.work.paths());
+            hidden.retain(|path, edit| {
+                edit.old.is_none()
+                    && ignored.covers(path)
+                    && !seen.contains(path)
+                    && !in_snapshot.contains(path)
+            });
+            let present = self.snapshot_of_hidden(&Vec::from_iter(hidden.keys().cloned()))?;
+            undo.before.work.edits.extend(present);
+            result.edits.extend(hidden);
+        }
+        Ok(())
     }
 
     /// Those of the `edited` files whose names belong to other files in the base that `undo` goes back to.
@@ -158,7 +185,6 @@ impl WorkingCopy<'_> {
             false => self.begin_rescue(&view.work)?,
         };
         self.ignore_again(&mut transaction, ignored)?;
-        self.recall_vanished(number)?;
         keep_shelves(&mut transaction, number);
         self.finish(Command::Restore(number), transaction)
     }
@@ -367,7 +393,6 @@ impl WorkingCopy<'_> {
         if self.state.view.shelves.contains_key(name) {
             return Err(Error::ShelfExists(name.to_owned()));
         }
-        self.spare_uncovered_files(&Selection::everything())?;
         let mut transaction = self.begin_removing(&Selection::everything())?;
         let work = std::mem::take(&mut transaction.after.work);
         if work.is_empty() {
@@ -387,8 +412,6 @@ impl WorkingCopy<'_> {
         let Shelf { base, work, tracked, drafts } =
             shelf.ok_or_else(|| Error::NoSuchShelf(name.to_owned()))?;
         let purged = self.refuse_work_of_its_own()?;
-        // The checkout may have lost some of these paths since.
-        self.select(&work.changed_base_paths().into_iter().collect())?;
         let mut drafts = self.outdated_draft_records(&work, drafts.unwrap_or_default())?;
         let (mut lands, mut old_base) = (BTreeMap::new(), FileList::default());
         if base < self.origin().base {
@@ -399,10 +422,12 @@ impl WorkingCopy<'_> {
             old_base = FileList::of_manifest(self.host.manifest(base, Seq::ZERO, &saved)?.items);
         }
         let mut transaction = Transaction { drafts, ..self.begin()? };
+        // The checkout may have lost some of these paths since.
+        self.include_paths(&mut transaction, work.changed_base_paths().iter())?;
         transaction.after.shelves.remove(name);
         transaction.after.tracked.extend(tracked.unwrap_or_default());
         let mut own = std::mem::replace(&mut transaction.after.work, work);
-        let asides = std::mem::take(&mut own.held);
+        own.held.clear();
         own.edits.retain(|path, edit| edit.new.is_some() || !purged.contains(path));
         // A replay could change which edits wait, so work that is in its old place gets none.
         let is_in_place = base == self.origin().base
@@ -415,42 +440,8 @@ impl WorkingCopy<'_> {
             self.replay_across_renames(&mut transaction, base, &lands)?;
             transaction.after.work.drop_if_empty(&remainders);
         }
-        self.move_back_asides(&mut transaction, asides.into_iter().flatten().collect())?;
         self.finish(Command::Unshelve, transaction)?;
         self.unresolved()
-    }
-
-    /// Gives the untracked files of these conflicts their names back, where the transaction makes room.
-    /// `shelve` moves them aside if they are in the way of the base's files.
-    fn move_back_asides(&self, transaction: &mut Transaction, mut asides: Layer) -> Result<()> {
-        let pairs = Vec::from_iter(
-            asides.keys().filter_map(|it| Some((name_before_aside(it)?, it.clone()))),
-        );
-        let base =
-            self.bases(transaction, pairs.iter().flat_map(|(path, aside)| [path, aside]))?.new;
-        let (before, after) =
-            (transaction.before.work.shown(&base), transaction.after.work.shown(&base));
-        for (path, aside) in pairs {
-            let has_room = match self.disk.stat(&aside)? {
-                Some(DiskEntry::Folder) => after.obstacle(&path).is_none_or(|it| it == path),
-                Some(_) => after.obstacle(&path).is_none(),
-                None => {
-                    asides.remove(&aside);
-                    continue;
-                }
-            };
-            if has_room
-                && before.occupies(&path)
-                && after.get(&path).is_none()
-                && !after.occupies(&aside)
-            {
-                asides.remove(&aside);
-                transaction.disk_move.move_back.push((path, aside));
-            }
-        }
-        asides.retain(|aside, _| !after.occupies(aside));
-        transaction.after.work.held.extend(Some(asides).filter(|it| !it.is_empty()));
-        Ok(())
     }
 
     /// An untracked file that was moved aside is no work, and neither is a file that is missing because it

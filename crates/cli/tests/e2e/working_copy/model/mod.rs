@@ -5,7 +5,7 @@
 //! - a land changes no working file that it lands, so what was undone since a commit stays undone;
 //! - a pull keeps the commits in order, and each new word in the commit that first added it;
 //! - an aborted pull leaves the base, the commits and the files as they were before it;
-//! - a commit is refused for a move only if the files show one into or out of an ignored name;
+//! - a refusal for ignored files names only such files, and leaves them as they are;
 //! - no commit holds markers, no land is empty, and what lands is what `show` and `diff` showed.
 //!
 //! `TRUNKLINE_STEPS` makes the day longer.
@@ -40,9 +40,9 @@ const REFUSALS: [&str; 9] = [
     "a mount always holds the whole tree",
     UNKNOWN_PATH,
     RENAMED_ONTO_ANOTHER,
-    DOUBTFUL_MOVES,
+    IGNORED_IN_THE_WAY,
 ];
-const DOUBTFUL_MOVES: &str = "Error: these files seem to have moved across an ignore rule";
+const IGNORED_IN_THE_WAY: &str = "Error: these ignored files are in the way";
 const UNCLEAR_RENAMES: &str = "Error: cannot tell whether these are conflicted files";
 const UNKNOWN_PATH: &str = "Error: there is no file or folder";
 const RENAMED_ONTO_ANOTHER: &str = "Error: a file of that land has been renamed to ";
@@ -63,9 +63,6 @@ struct Day {
     /// The words of the binary files that commits hold, by the commit's id and the path. No patch
     /// shows them, and the user may have moved the working file since.
     committed_binary_files: BTreeMap<(String, String), Words>,
-    /// The files that the move of a folder has taken from under a rule, as far as `status` has said
-    /// so before a command. They are listed without any `~local` in their names.
-    uncovered: BTreeSet<PathBuf>,
 }
 
 /// The day's story is shown if the test fails.
@@ -88,8 +85,9 @@ fn is_moved_aside(path: &Path) -> bool {
     path.to_str().unwrap().contains("~local")
 }
 
-fn before_moving_aside(path: &Path) -> PathBuf {
-    path.iter().map(|name| name.to_str().unwrap().split("~local").next().unwrap()).collect()
+/// Whether the rule fits this file, or did so until the file was moved aside.
+fn has_had_a_rule(path: &Path) -> bool {
+    path.iter().any(|name| name.to_str().unwrap().split("~local").next() == Some(NAMES[3]))
 }
 
 impl Day {
@@ -107,7 +105,6 @@ impl Day {
             late_word,
             has_chosen_own_version,
             committed_binary_files,
-            uncovered: BTreeSet::new(),
         }
     }
 
@@ -172,12 +169,6 @@ impl Day {
             log(format!("    they {}", self.hands.change(&self.cluster.path("theirs"))));
         }
         let land = self.cluster.run_in("theirs", "land -m Theirs");
-        if land.to_string().contains(DOUBTFUL_MOVES) {
-            log(format!("    they are refused: {land}"));
-            self.check_doubtful_moves("theirs", &land);
-            // The colleague gives up, so nothing has landed.
-            return drop(self.cluster.run("release --force theirs").ok());
-        }
         assert!(land.code() == 0 || land.to_string().contains(REFUSALS[0]), "{land}");
         let after = snapshot(&self.cluster.path("theirs"));
         self.landed.extend(words_of(&after));
@@ -331,32 +322,15 @@ impl Day {
         self.late_word.clear();
     }
 
-    /// Each move that a refusal names must fit the files and the changes in `folder`.
-    fn check_doubtful_moves(&self, folder: &str, run: &Run) {
-        let (said, files) = (run.to_string(), snapshot(&self.cluster.path(folder)));
-        let changes = patches(&self.cluster.run_in(folder, "diff --json").json()["changes"]);
-        let is_file = |path| files.get(Path::new(path)).is_some_and(|held| held.0 != "folder");
-        let moves = said.lines().filter_map(|line| line.strip_prefix("- "));
-        let moves = Vec::from_iter(moves.filter(|line| !line.starts_with("and ")));
-        assert!(!moves.is_empty(), "{run}");
-        for line in moves {
-            let (changed, ignored, has_left_rule) = match Vec::from_iter(line.split(' '))[..] {
-                [from, "is", "gone,", "and", to, "is", "ignored"] => (from, to, false),
-                [to, "counts", "as", "new,", "but", "was", "ignored", "as", from] => {
-                    (to, from, true)
-                }
-                _ => panic!("{run}"),
-            };
-            assert!(changes.contains_key(changed), "{run}");
-            // Another file may have taken a moved secret's old name, but must not pass for that secret.
-            if let Some(patch) = changes.get(ignored) {
-                let is_other = signed([patch], '-').is_disjoint(&signed([&changes[changed]], '+'));
-                assert!(has_left_rule && is_other, "{run}");
-            }
-            // A secret that has moved may have been copied back, so its old name can be a file.
-            assert_eq!(is_file(changed), has_left_rule, "{run}");
-            assert!(has_left_rule || is_file(ignored), "{run}");
-            assert!(self.has_had_a_rule(Path::new(ignored)), "{run}");
+    /// Each file that a refusal names must be one that did not count, and must be as it was.
+    fn check_ignored_in_the_way(&self, run: &Run, before: &Seen) {
+        let (said, files) = (run.to_string(), snapshot(&self.work));
+        let named = Vec::from_iter(said.lines().filter_map(|line| line.strip_prefix("- ")));
+        assert!(!named.is_empty(), "{run}");
+        for name in named {
+            let path = Path::new(name);
+            assert!(has_had_a_rule(path) && before.files[path] == files[path], "{run}");
+            assert!(!before.since_base.contains_key(name) || before.is_deleted(name), "{run}");
         }
     }
 
@@ -369,10 +343,9 @@ impl Day {
             let is_deleted = before.uncommitted.keys().any(|it| Path::new(it).starts_with(path));
             assert!(!before.files.contains_key(Path::new(path)) && !is_deleted, "{run}");
         }
-        if run.to_string().contains(DOUBTFUL_MOVES) {
-            self.check_doubtful_moves("work", run);
+        if run.to_string().contains(IGNORED_IN_THE_WAY) {
+            self.check_ignored_in_the_way(run, before);
         }
-        self.uncovered.extend(before.uncovered.iter().map(|path| before_moving_aside(path)));
         let after = self.replay_all_commits(before);
         self.committed_binary_files.extend(after.committed_binary_files());
         let (verb, is_done) = (command.split(' ').next().unwrap(), run.code() == 0);
@@ -593,15 +566,9 @@ impl Day {
         }
     }
 
-    /// Whether the rule fits this file, or did so until the file was moved aside or its folder moved.
-    fn has_had_a_rule(&self, path: &Path) -> bool {
-        let former = before_moving_aside(path);
-        former.iter().any(|name| name == NAMES[3]) || self.uncovered.contains(&former)
-    }
-
     /// Whether this file has lost its rule, and `status` says that it stays hidden.
     fn stays_hidden(&self, path: &Path) -> bool {
-        self.has_had_a_rule(path) && {
+        has_had_a_rule(path) && {
             let status = self.cluster.run_in("work", "status").to_string();
             let warning = status.split_once("stay hidden:\n").unwrap_or_default().1;
             // A long list is cut short.

@@ -1,7 +1,7 @@
 //! All that a working copy's files and commands show at one moment.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use serde_json::Value;
 
@@ -61,20 +61,13 @@ pub struct Seen {
     pub is_stopped: bool,
     /// The paths of the edits that a command has set aside until a conflict is resolved.
     pub waiting_edits: Vec<String>,
-    /// The new files of which `status` warns that a rule hid them until their folder moved.
-    pub uncovered: Vec<PathBuf>,
 }
 
 impl Seen {
     pub fn now(cluster: &Cluster) -> Self {
         let ask = |command: &str| cluster.run_in("work", &format!("{command} --json")).json();
         // This first, since it finishes a command that was killed.
-        let run = cluster.run_in("work", "status --json");
-        let (warnings, status) = (run.to_string(), run.json());
-        let uncovered = warnings.lines().filter_map(|line| {
-            let (path, _) = line.split_once(" counts as new, but was ignored as ")?;
-            path.strip_prefix("warning: ").map(PathBuf::from)
-        });
+        let status = ask("status");
         let each = |field: &str| status[field].as_array().unwrap().iter();
         let commit = |commit: &Value| {
             let id = text(&commit["change_id"]);
@@ -100,7 +93,6 @@ impl Seen {
             is_pulling: !status["unfinished_pull"].is_null(),
             is_stopped: !status["unfinished_pull"]["stopped_at"].is_null(),
             waiting_edits: each("set_aside").map(text).collect(),
-            uncovered: uncovered.collect(),
         }
     }
 
