@@ -79,7 +79,7 @@ pub fn run(context: &Context, args: Args) -> Result {
             LandStatus::Unanswered => error
                 .hint("it may have landed; run `trunkline land` again, which lands it only once"),
             _ if has_given_up => error.hint(
-                "others keep changing these files; run `trunkline draft save` and `trunkline submit --wait`, and the merge queue lands your change in its turn",
+                "others keep changing these files; with `queue = true` in a `POLICY` above them, `trunkline draft save` and `trunkline submit --wait` land them in turn through the merge queue",
             ),
             _ if error.code() == Some(ErrorCode::Policy) => {
                 error.hint("your commits are still in this working copy")

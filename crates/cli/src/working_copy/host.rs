@@ -374,11 +374,6 @@ impl WorkingCopyHost for NodeHost<'_> {
         self.context.ui.note(super::notices::text(&notice));
     }
 
-    fn require_policies(&self) -> Result<()> {
-        // Drafts came with the same feature level, and this call for drafts changes nothing.
-        Ok(self.context.block_on(self.client()?.missing_draft_blobs(Vec::new())).map(drop)?)
-    }
-
     fn land(&self, request: LandRequest) -> Result<Seq> {
         Ok(self.context.block_on(self.client()?.land(request))?)
     }

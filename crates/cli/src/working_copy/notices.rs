@@ -7,24 +7,24 @@ use super::report::{NOTED_PATHS_MAX, path_text};
 pub(super) fn text(notice: &Notice) -> String {
     match notice {
         Notice::LandHasHappened => {
-            "warning: these commits have already landed as they were; run `trunkline pull`".to_owned()
+            "warning: these commits have already landed as they were; run `trunkline pull`"
+                .to_owned()
         }
-        Notice::LandWithdrawn => "Withdrew the land that was cut short. It has not landed.".to_owned(),
-        Notice::LandMayStillArrive => {
-            "warning: the cluster has not confirmed that the land which was cut short is withdrawn. It \
-             will not be sent again, but its commits can still land as they were; `trunkline pull` \
-             shows whether they have".to_owned()
+        Notice::LandWithdrawn => {
+            "Withdrew the land that was cut short. It has not landed.".to_owned()
         }
-        Notice::EarlierLandFinished(seq) => format!("The land that was cut short has landed as {seq}."),
+        Notice::EarlierLandFinished(seq) => {
+            format!("The land that was cut short has landed as {seq}.")
+        }
         Notice::SubmitCancelled(version) => format!(
             "Cancelled the waiting submit of {version}. To let it land after all, run `trunkline submit {version} --wait`."
         ),
         Notice::SubmitHasLanded(version) => {
             format!("warning: {version} was submitted, and has landed already")
         }
-        Notice::DraftStays(version) => format!(
-            "The draft {version} is unchanged, and a submit can still land it."
-        ),
+        Notice::DraftStays(version) => {
+            format!("The draft {version} is unchanged, and a submit can still land it.")
+        }
         Notice::Reopened(version) => format!("Reopened the abandoned draft {version}."),
         Notice::Remainder(commit, paths) => {
             let lines = paths.iter().take(NOTED_PATHS_MAX).map(path_text);

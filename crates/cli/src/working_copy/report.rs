@@ -172,6 +172,10 @@ impl From<Error> for CommandError {
                 return CommandError::from(trunkline_protocol::Error { message, ..cause })
                     .hint("your commits are unchanged");
             }
+            Error::LandMayArrive(cause) => {
+                return CommandError::from(trunkline_protocol::Error { message, ..cause })
+                    .hint("your commits are unchanged; try again when the cluster answers, with a token that may land");
+            }
             Error::Abandoned(_) => {
                 return CommandError::failed(message)
                     .hint("to leave it out, run `trunkline drop` until the commit is gone, and `trunkline revert` its files")

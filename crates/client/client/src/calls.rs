@@ -255,7 +255,7 @@ impl Client {
     pub async fn land(&self, mut request: LandRequest) -> Result<Seq> {
         request.retry_id.get_or_insert_with(trunkline_protocol::new_retry_id);
         let base = request.base;
-        let verdict = self.asking_for(Freshness::Confirmed).send_land(request).await;
+        let verdict = self.asking_for(Freshness::Confirmed).call(request).await;
         let seq = verdict.map_err(|error| with_numbers_beside(base, error))?;
         self.note_seen(seq, Ok(seq))
     }

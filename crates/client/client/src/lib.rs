@@ -42,7 +42,6 @@ mod feed;
 mod files;
 mod floor;
 mod hedging;
-mod land_window;
 mod login;
 mod node;
 mod objects;

@@ -196,6 +196,9 @@ pub enum Error {
     /// The command would take back a commit whose submit could not be cancelled.
     #[error("the submit of {0} may still land, and could not be cancelled: {1}")]
     SubmitMayWait(VersionNumber, trunkline_protocol::Error),
+    /// The command would change or forget a commit whose unanswered land could not be withdrawn.
+    #[error("the land that was cut short may still arrive, and could not be withdrawn: {0}")]
+    LandMayArrive(trunkline_protocol::Error),
     /// Taking a draft would lose changes or local commits.
     #[error("this working copy holds work that has neither landed nor been saved as a draft")]
     UnsavedWork,

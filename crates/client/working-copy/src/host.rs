@@ -34,8 +34,6 @@ pub enum Notice {
     LandHasHappened,
     /// An earlier land has not happened, and never will.
     LandWithdrawn,
-    /// An earlier land is not sent again, but the cluster has not promised to refuse a delayed copy.
-    LandMayStillArrive,
     /// Before its own land, the command has finished an earlier land with this number, as users write it.
     EarlierLandFinished(String),
     /// The command has cancelled the waiting submit of this version.
@@ -120,10 +118,6 @@ pub trait WorkingCopyHost: Sync {
     /// Uploads the objects, or gives them back if they are few enough to be sent with the land.
     fn stage(&self, objects: &mut dyn Iterator<Item = Result<Object>>)
     -> Result<Vec<PackedObject>>;
-
-    /// Fails unless the cluster can judge policies and `unchanged` paths, which it cannot while one of
-    /// its replicas is too old. Once the cluster can, it always can.
-    fn require_policies(&self) -> Result<()>;
 
     /// Lands a stack, and gives the number of its last changeset.
     fn land(&self, request: LandRequest) -> Result<Seq>;

@@ -228,32 +228,6 @@ impl<'a> Lineage<'a> {
         Ok(names)
     }
 
-    /// The last land in which `path` held `file`, if that file has left the name by the land `head`.
-    /// This serves work whose own base is not on the trunk.
-    pub(crate) fn last_land_before_departure(
-        &mut self,
-        path: &RepoPath,
-        file: FileEntry,
-        head: Seq,
-    ) -> Result<Option<Seq>> {
-        let mut at = head;
-        while at > Seq::ZERO {
-            let page = self.host.history(path, at, HISTORY_PAGE_LANDS)?;
-            if page.is_empty() {
-                break;
-            }
-            for revision in page {
-                if revision.file == Some(file) {
-                    return Ok(
-                        (self.name_at(path, (at, head))?.as_ref() != Some(path)).then_some(at)
-                    );
-                }
-                at = Seq(revision.summary.seq.0 - 1);
-            }
-        }
-        Ok(None)
-    }
-
     /// Those of the `added` paths that lie in a folder which has moved away between the first and the last
     /// land of `route`. No request is made for a folder of which the caller knows that it `stays`.
     pub(crate) fn stranded<'p>(

@@ -24,8 +24,6 @@ pub struct RenameSearch {
     paired: HashSet<RepoPath>,
     /// The equal files of which the contents alone do not tell which is which.
     ties: Vec<EqualFiles>,
-    /// The old and the new path of each two files that are alike.
-    alike: Vec<(RepoPath, RepoPath)>,
 }
 
 #[derive(Clone, Default)]
@@ -99,7 +97,6 @@ impl RenameSearch {
         }
         // The files that resemble only each other show where the folders have gone.
         self.pair_best(alike.iter().map(|(_, from, to)| ((), (*from).clone(), (*to).clone())));
-        self.alike.extend(alike.iter().map(|(_, from, to)| ((*from).clone(), (*to).clone())));
         let folders = self.folder_moves();
         self.pair_best(alike.into_iter().map(|(likeness, from, to)| {
             let rank = (folders.explain(from, to), likeness, shared_last_names(from, to));
@@ -110,24 +107,6 @@ impl RenameSearch {
     /// The old path of each renamed file, by its new path.
     pub fn finish(mut self) -> HashMap<RepoPath, RepoPath> {
         self.break_ties_by_folder(true);
-        self.sources
-    }
-
-    /// Like [`Self::finish`], but pairs tied files in path order. Never record the result.
-    pub fn guess(mut self) -> HashMap<RepoPath, RepoPath> {
-        self.break_ties_by_folder(true);
-        for (from, to) in std::mem::take(&mut self.alike) {
-            if !self.paired.contains(&from) && !self.paired.contains(&to) {
-                self.pair(&from, &to);
-            }
-        }
-        for EqualFiles { deleted, added, is_empty } in self.ties {
-            let key = |path: &RepoPath| path.name().filter(|_| is_empty);
-            let mut by_key = HashMap::<_, Vec<_>>::new();
-            deleted.into_iter().rev().for_each(|it| by_key.entry(key(&it)).or_default().push(it));
-            let with_source = |to| by_key.get_mut(&key(&to))?.pop().map(|from| (to, from));
-            self.sources.extend(added.into_iter().filter_map(with_source));
-        }
         self.sources
     }
 

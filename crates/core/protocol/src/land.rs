@@ -31,16 +31,14 @@ pub struct LandRequest {
     /// Empty if none does.
     pub keeps_mode: Vec<bool>,
     /// The earliest and the latest time at which a replica may take up this copy of the request, since
-    /// the Unix epoch. A copy that is held up then cannot land after its sender has changed their mind.
+    /// the Unix epoch. Only commands of protocol version 7 set it, and they rely on it while offline.
     pub arrival_window_ms: Option<[u64; 2]>,
 }
 
 impl LandRequest {
     /// The most paths that a land may assert to be unchanged.
     pub const UNCHANGED_MAX: usize = 1000;
-    /// A [window](Self::arrival_window_ms) that holds no time.
-    pub const CLOSED_WINDOW: [u64; 2] = [1, 0];
-    /// Tells a [`Self::clock_query`] from a withdrawal, even if an older node has dropped its window.
+    /// Tells [a query of the clock](Self::is_clock_query) from a withdrawal.
     const CLOCK_QUERY_ID: RetryId = RetryId([0; 16]);
 
     /// A request with an empty stack withdraws the land that has the same `retry_id`. The answer is the
@@ -50,17 +48,8 @@ impl LandRequest {
         self.retry_id.filter(|_| self.stack.is_empty() && !self.is_clock_query())
     }
 
-    /// A request that only asks for a replica's time. Its stack is empty, so every release refuses it
-    /// as `invalid`. The refusal [states the time](Error::clock_s), unless a node has dropped the window.
-    pub fn clock_query() -> Self {
-        LandRequest {
-            retry_id: Some(Self::CLOCK_QUERY_ID),
-            arrival_window_ms: Some(Self::CLOSED_WINDOW),
-            ..Self::default()
-        }
-    }
-
-    /// Whether this is a [`Self::clock_query`].
+    /// Whether this request only asks for a replica's time, from which its sender works out a window. Its
+    /// own window holds no time, so it is refused, and the refusal [states the time](Error::clock_s).
     pub fn is_clock_query(&self) -> bool {
         self.stack.is_empty() && self.retry_id == Some(Self::CLOCK_QUERY_ID)
     }

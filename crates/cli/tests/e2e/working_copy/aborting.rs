@@ -56,7 +56,7 @@ fn a_file_that_counts_since_it_was_moved_aside_moves_back() {
                 echo ours > a; quietly commit -m Ours
                 elsewhere 'echo theirs > a; rm .gitignore; mkdir -p $(dirname {theirs}); touch {theirs}'
                 code pull; quietly pull --abort; cat {ours}; ls
-                quietly status; grep -A 1 'now hides' ../said | tail -n 1"
+                quietly status; grep -A 1 'that hides' ../said | tail -n 1"
             );
             let top = ours.split('/').next().unwrap();
             assert_eq!(printed(&cluster, &script), format!("3\nmine\na\n{top}\n  {ours}\n"));

@@ -133,7 +133,7 @@ fn what_earlier_pulls_merged_into_an_amended_commit_is_not_taken_for_its_own_wor
 }
 
 #[test]
-fn a_take_reports_a_conflict_in_the_move_to_its_base() {
+fn a_take_refuses_if_its_base_needs_the_path_of_an_ignored_file() {
     let cluster = Kind::Plain.in_new_cluster("mkdir app; echo config > app/.gitignore; echo 1 > a");
     cluster.shell("trunkline checkout sparse app; echo mine > sparse/app/config").ok();
     in_work(
@@ -141,8 +141,9 @@ fn a_take_reports_a_conflict_in_the_move_to_its_base() {
         "echo theirs > app/config; trunkline track app/config; trunkline land -m Config
         echo 2 > a; trunkline draft save -m Change",
     );
-    let refusal = cluster.run_in("sparse", "draft take d1 --json").error_json(3);
-    assert_eq!(refusal["paths"][0], "app/config");
+    let refusal = cluster.run_in("sparse", "draft take d1 --json").error_json(1);
+    assert!(refusal["message"].as_str().unwrap().ends_with("- app/config"), "{refusal}");
+    assert_eq!(cluster.read("sparse/app/config"), "mine\n");
 }
 
 /// Has another working copy take `version`, run `commands` and land the result.

@@ -167,7 +167,7 @@ fn a_backout_takes_no_ignored_file_into_its_commit() {
         for land in [2, 3] {
             let refused = cluster.run_in("work", &format!("backout {land}"));
             assert_eq!(refused.code(), 1, "{refused}");
-            assert!(refused.to_string().contains("ignore rule hides"), "{refused}");
+            assert!(refused.to_string().contains("in the way:\n- list"), "{refused}");
             assert_eq!(cluster.read("work/list"), before);
         }
         cluster.shell("(echo one; seq 2 9) > work/list").ok();

@@ -1,5 +1,10 @@
 //! Pulls and backouts that could do less, or more, than they say.
 
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::mpsc;
+use std::thread;
+
 use serde_json::json;
 
 use super::{Kind, printed};
@@ -153,4 +158,50 @@ fn a_backout_follows_a_rename_out_of_the_paths_of_a_checkout() {
     cluster.run("checkout work app").ok();
     let script = "quietly backout 2; quietly land; trunkline cat lib/list | head -n1; ls app";
     assert_eq!(printed(&cluster, script), "1\na\n");
+}
+
+/// A relay lands a colleague's edit of the same file just before each of the user's lands arrives.
+#[test]
+fn land_with_pull_names_the_merge_queue_when_it_gives_up() {
+    let cluster = Kind::Plain.in_new_cluster("seq 20 > busy");
+    let node = cluster.node("replica-1").url.replace("http://", "");
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let (announce, arrivals) = mpsc::channel::<Option<mpsc::Sender<()>>>();
+    let ending = announce.clone();
+    thread::spawn(move || {
+        for mut near in listener.incoming().flatten() {
+            let (mut far, announce) = (TcpStream::connect(&node).unwrap(), announce.clone());
+            let [mut from, mut to] = [&far, &near].map(|it| it.try_clone().unwrap());
+            thread::spawn(move || io::copy(&mut from, &mut to));
+            thread::spawn(move || {
+                let mut buffer = [0; 1 << 16];
+                while let Ok(count @ 1..) = near.read(&mut buffer) {
+                    if buffer[..count].windows(7).any(|it| it == b"Unlucky") {
+                        let (go_on, overtaken) = mpsc::channel();
+                        announce.send(Some(go_on)).unwrap();
+                        overtaken.recv().unwrap();
+                    }
+                    let _ = far.write_all(&buffer[..count]);
+                }
+            });
+        }
+    });
+    let cluster = &cluster;
+    let land = thread::scope(|scope| {
+        scope.spawn(move || {
+            for (round, go_on) in arrivals.into_iter().map_while(|it| it).enumerate() {
+                let rest = String::from_iter((2..=20).map(|line| format!("{line}\n")));
+                cluster.land("Theirs", &[("busy", &format!("round {round}\n{rest}"))]);
+                go_on.send(()).unwrap();
+            }
+        });
+        cluster.shell("sed -i s/20/ours/ work/busy").ok();
+        let land = cluster.run_in("work", &format!("land --pull -m Unlucky --url {url}"));
+        ending.send(None).unwrap();
+        land
+    });
+    let said = land.to_string();
+    assert_eq!((land.code(), said.matches("Pulled to").count()), (3, 20), "{said}");
+    assert!(said.contains("merge queue") && said.contains("trunkline submit --wait"), "{said}");
 }

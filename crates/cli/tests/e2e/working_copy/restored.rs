@@ -239,12 +239,24 @@ fn the_move_of_a_file_whose_rename_was_lost_conflicts_in_every_kind() {
 }
 
 #[test]
-fn a_reattached_mount_keeps_a_new_file_that_status_has_seen() {
-    if Kind::Mount.is_possible() {
-        let before =
-            "back_up; elsewhere 'touch lost'; quietly pull; echo new > seen; quietly status";
-        let cluster = restored_after(Kind::Mount, before);
-        cluster.run_in("work", "pull --reattach").ok();
-        assert_eq!(printed(&cluster, "trunkline diff --name-only"), "seen\n");
+fn on_a_lost_base_a_changed_file_conflicts_unless_the_head_has_the_version_that_was_changed() {
+    let before = "seq 9 | tee same deleted > gone; quietly land -m More; back_up
+        elsewhere 'echo lost > lost'; quietly pull; rm deleted lost
+        sed -i s/^2$/ours/ app/main same gone; echo new > new; quietly commit -m Ours";
+    for kind in Kind::all() {
+        let cluster = restored_after(kind, before);
+        elsewhere(&cluster, "sed -i s/^18$/theirs/ app/main; echo theirs >> deleted; rm gone");
+        assert_eq!(cluster.run_in("work", "pull --reattach").code(), 3, "{kind:?}");
+        let conflicts = cluster.run_in("work", "status --json").json()["conflicts"].take();
+        assert_eq!(
+            conflicts,
+            serde_json::json!(["app/main", "deleted", "gone", "lost"]),
+            "{kind:?}"
+        );
+        let after = "set -e; grep -c -e ^ours -e ^theirs app/main; code land
+            quietly revert app/main deleted; quietly resolve gone lost; quietly land; cd ..
+            trunkline ls | xargs; trunkline cat same | grep ours; trunkline cat app/main | grep theirs";
+        let landed = "2\n3\napp/ deleted gone new same\nours\ntheirs\n";
+        assert_eq!(printed(&cluster, after), landed, "{kind:?}");
     }
 }

@@ -8,9 +8,9 @@ use std::thread;
 use super::interrupted::{killer, was_killed};
 use super::landed::commit_count;
 use super::{Kind, printed};
-use crate::clocks::{set_clock, with_clocks};
 use crate::harness::{Cluster, needs, wait_until};
 use crate::review::Person;
+use crate::upgrades::version::Version;
 
 const FILES: &str = "seq 1 20 > a; echo b > b";
 /// Saves d1 here, and has a colleague's working copy save d2 with a fix.
@@ -207,7 +207,7 @@ fn a_delayed_request_does_not_land_what_was_taken_back_with_any_token() {
 }
 
 #[test]
-fn a_land_that_cannot_be_withdrawn_is_said_to_be_able_to_land() {
+fn a_commit_stays_as_it_is_while_its_land_cannot_be_withdrawn() {
     if !needs::programs(&["strace"]) {
         return;
     }
@@ -215,11 +215,14 @@ fn a_land_that_cannot_be_withdrawn_is_said_to_be_able_to_land() {
     let reader = cluster.run("token create --name reader --role read --json").json();
     printed(&cluster, "echo key > secret; quietly commit -m Fix");
     cut_a_land_short(&cluster);
-    for command in ["shelve", "pull"] {
-        let script = format!("TRUNKLINE_TOKEN={} quietly {command}; cat ../said", reader["token"]);
+    for command in ["shelve", "commit --amend -m Other", "undo --to 1", "pull", "drop"] {
+        let script = format!("TRUNKLINE_TOKEN={} code {command}; cat ../said", reader["token"]);
         let said = printed(&cluster, &script);
-        assert!(said.contains("can still land"), "{said}");
+        assert!(!said.starts_with('0') && said.contains("may still arrive"), "{command}: {said}");
+        assert!(printed(&cluster, "trunkline status").contains("Fix (1 file)"), "{command}");
     }
+    printed(&cluster, "set -e; quietly shelve; quietly pull");
+    assert_eq!(cluster.run("ls").ok(), "a\nb\n");
 }
 
 #[test]
@@ -284,45 +287,61 @@ fn relay_that_holds_a_land(node: String) -> (String, mpsc::Receiver<(TcpStream, 
     (url, held)
 }
 
-#[test]
-fn a_delayed_request_does_not_land_what_was_amended_out_offline() {
-    amend_offline_beside_a_delayed_request(&Kind::Plain.in_new_cluster(FILES));
-}
-
-#[test]
-fn a_delayed_request_expires_although_the_users_clock_is_ahead() {
-    if !needs::programs(&["cc"]) {
-        return;
-    }
-    let cluster = with_clocks("--replicas 1");
-    let script = format!("set -e; trunkline checkout work --method plain; cd work; {FILES}");
-    cluster.shell(&format!("{script}; trunkline land -m Files")).ok();
-    // By the user's clock, the window would be open just when the amendment has ended.
-    set_clock(&cluster, cluster.node("replica-1").pid.unwrap().into(), -7);
-    amend_offline_beside_a_delayed_request(&cluster);
-}
-
-fn amend_offline_beside_a_delayed_request(cluster: &Cluster) {
+/// Commits a secret, and kills the command that lands it while the network holds its request. Gives the
+/// request with its connection.
+fn hold_a_land(cluster: &Cluster, version: &Version) -> (TcpStream, Vec<u8>) {
     let node = cluster.node("replica-1").url.replace("http://", "");
     let (url, held) = relay_that_holds_a_land(node);
     let start = format!(
-        "echo new > a; echo key > secret; quietly commit -m Delayed
+        "cd work; echo new > a; echo key > secret; trunkline commit -m Delayed > /dev/null
         trunkline land --url {url} > /dev/null 2>&1 & echo $!"
     );
-    let land = printed(cluster, &start);
-    let (mut link, request) = held.recv().unwrap();
+    let land = version.shell(cluster, &start);
+    let request = held.recv().unwrap();
+    printed(cluster, &format!("kill -9 {}; rm secret", land.trim()));
+    request
+}
+
+/// Amends with the address of a port that refuses connections, and gives the exit code.
+fn amend_offline(cluster: &Cluster, version: &Version) -> String {
     let refusing = tokio::net::TcpSocket::new_v4().unwrap();
     refusing.bind("127.0.0.1:0".parse().unwrap()).unwrap();
     let offline = refusing.local_addr().unwrap();
-    let amend = format!("rm secret; quietly commit --amend --url http://{offline}");
-    printed(cluster, &format!("kill -9 {}; {amend}", land.trim()));
+    let amend = format!("cd work; trunkline commit --amend --url http://{offline} >&2");
+    version.shell(cluster, &format!("{amend} && echo 0 || echo $?"))
+}
+
+/// Lets the request arrive, and checks that the secret does not land.
+fn assert_is_refused(cluster: &Cluster, mut link: TcpStream, request: &[u8]) {
     let verdicts = || {
         let metrics = String::from_utf8(cluster.get("replica-1", "/metrics").body).unwrap();
         String::from_iter(metrics.lines().filter(|it| it.starts_with("trunkline_lands_total")))
     };
-    link.write_all(&request).unwrap();
-    wait_until("the land is judged", || {
-        verdicts().contains("unavailable") || cluster.run("ls").ok().contains("secret")
-    });
+    let before = verdicts();
+    link.write_all(request).unwrap();
+    wait_until("the land is judged", || verdicts() != before);
     assert_eq!(cluster.run("ls").ok(), "a\nb\n");
+}
+
+#[test]
+fn an_amendment_is_refused_offline_and_stops_a_delayed_request_online() {
+    let cluster = Kind::Plain.in_new_cluster(FILES);
+    let (link, request) = hold_a_land(&cluster, &Version::newest());
+    assert_eq!(amend_offline(&cluster, &Version::newest()), "75\n");
+    assert!(printed(&cluster, "trunkline status").contains("Delayed (2 files)"));
+    printed(&cluster, "quietly commit --amend");
+    assert_is_refused(&cluster, link, &request);
+}
+
+/// The oldest supported command amends offline, and relies on the replicas to let its request expire.
+#[test]
+fn the_delayed_request_of_an_older_command_still_expires() {
+    let Some(older) = Version::oldest() else { return };
+    let cluster = Kind::Plain.in_new_cluster(FILES);
+    let (link, request) = hold_a_land(&cluster, &older);
+    assert_eq!(amend_offline(&cluster, &older), "0\n");
+    assert_is_refused(&cluster, link, &request);
+    // This program takes over the land that the older one could not withdraw.
+    printed(&cluster, "quietly land");
+    assert_eq!(cluster.shell("trunkline ls; trunkline cat a").ok(), "a\nb\nnew\n");
 }

@@ -493,12 +493,9 @@ impl Disk {
 
     /// How to sync this many files that are about to be committed.
     pub(crate) fn sync_method_for_commit(&self, file_count: usize) -> SyncMethod {
-        // The kernel does not pass `syncfs` on to a FUSE server, and a node cache of release 0.1.0
-        // refuses the request that stands in for it.
-        let can_sync_all =
-            || !self.is_live_fuse_mount() || self.is_mount() && self.sync_all().is_ok();
-        match file_count > EACH_FILE_COUNT_MAX && is_little_unwritten(file_count) && can_sync_all()
-        {
+        // The kernel does not pass `syncfs` on to a FUSE server. Only our own has a request in its place.
+        let can_sync_all = !self.is_live_fuse_mount() || self.is_mount();
+        match file_count > EACH_FILE_COUNT_MAX && is_little_unwritten(file_count) && can_sync_all {
             true => SyncMethod::AllAtOnce,
             false => SyncMethod::EachFile,
         }

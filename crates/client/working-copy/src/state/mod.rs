@@ -24,7 +24,7 @@ use trunkline_model::{
     ChangesetId, FileChange, FileEntry, Layer, RefName, RepoPath, Revision, Selection, Seq,
     TrunkId, codec, net_changes,
 };
-use trunkline_protocol::{Freshness, NewChangeset};
+use trunkline_protocol::{Freshness, NewChangeset, new_retry_id};
 
 use self::base::BaseFiles;
 use self::version_7::StoredState;
@@ -229,13 +229,18 @@ impl State {
             head.or_else(|| file::decode_losslessly(body).map(older))
         };
         let version_6 = |body: &[u8]| version_6::read_state(body, folder).map(older);
-        let (view, head, unsaved) = match read_state_file(folder, current, version_6)? {
+        let (view, mut head, unsaved) = match read_state_file(folder, current, version_6)? {
             Stored::Head(head) => (head.read(folder, head.newest())?.after, *head, None),
             Stored::Older(state) => {
                 let (head, command, operation) = state.convert();
                 (operation.after.clone(), head, Some((command, operation)))
             }
         };
+        // Only a secret id can be withdrawn. The cluster refuses the programs that stored any other.
+        for sent in head.sent.iter_mut().filter(|it| !it.retry_id.is_some_and(|id| id.is_secret()))
+        {
+            sent.retry_id = Some(new_retry_id().marked_secret());
+        }
         // Joining another trunk changes the origin without an operation.
         let view = View { origin: head.origin.clone(), ..view };
         Ok(State {

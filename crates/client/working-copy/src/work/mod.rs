@@ -163,6 +163,14 @@ impl Edit {
         self.new.is_none() && merge.is_none_or(|merge| merge.ours.is_some())
     }
 
+    /// The old and the new file as the user wrote them, before any merge that has failed. If the user has
+    /// begun to resolve the conflict, that is their side.
+    pub(crate) fn own_side(&self) -> (Option<FileEntry>, Option<FileEntry>) {
+        let merge = self.conflict.as_ref().and_then(|conflict| conflict.failed_merge);
+        let untouched = merge.filter(|merge| merge.shown == self.new);
+        untouched.map_or((self.old, self.new), |merge| (merge.ancestor, merge.ours))
+    }
+
     /// Every version that the edit may need later.
     pub(crate) fn files(&self) -> impl Iterator<Item = FileEntry> {
         let theirs = self.conflict.as_ref().and_then(|conflict| conflict.theirs);

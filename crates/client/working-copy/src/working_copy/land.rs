@@ -5,7 +5,8 @@
 //! because the answer may be "no" while the first request is still on its way.
 //!
 //! Local commands go on meanwhile. If they change or remove one of the commits, the request is withdrawn
-//! instead of being sent again. If it has landed by then, the difference stays as a new commit (see `landed`).
+//! first, and they refuse unless the cluster confirms that. If it has landed by then, the difference stays
+//! as a new commit (see `landed`).
 
 use std::collections::HashSet;
 
@@ -92,11 +93,6 @@ impl WorkingCopy<'_> {
         // An unanswered land cannot be undone. If the trunk cannot be reached at all, it is better to
         // find out before that.
         self.host.head(self.state.head.origin.base, Freshness::Known)?;
-        // The same goes for a cluster that cannot judge this land until its upgrade is finished.
-        let mut changes = self.state.stack.iter().flat_map(|commit| commit.changes.iter());
-        if !conditions.unchanged.is_empty() || changes.any(|it| it.path.is_policy_file()) {
-            self.require_policies()?;
-        }
         self.refuse_unconverted_commits()?;
         self.refuse_leaving_files_behind()?;
         self.save_amended_drafts()?;
@@ -144,19 +140,6 @@ impl WorkingCopy<'_> {
     fn was_last_sent(&self, message: &str) -> bool {
         let noted: Option<Vec<String>> = read_cache(&self.disk.state_folder().join(SENT_MESSAGES));
         noted.is_none_or(|messages| messages.iter().any(|sent| sent == message))
-    }
-
-    /// Fails unless the trunk can judge policies and `unchanged` paths. A trunk never loses that
-    /// ability, so it is asked only until it has said yes.
-    fn require_policies(&self) -> Result<()> {
-        let (record, trunk) =
-            (self.disk.state_folder().join("policies"), self.state.head.origin.trunk);
-        if read_cache(&record) != Some(trunk) {
-            self.host.require_policies()?;
-            // Without the record, the next land merely asks again.
-            let _ = std::fs::write(record, encode(&trunk));
-        }
-        Ok(())
     }
 
     fn upload_and_send(&mut self, conditions: &LandConditions) -> Result<Seq> {
@@ -220,6 +203,8 @@ impl WorkingCopy<'_> {
             }
             LandStatus::Unanswered => {
                 let is_conditional = !self.sent().conditions.unchanged.is_empty();
+                // Loading may have given the land a new id, by which this copy must be withdrawn.
+                self.save()?;
                 match self.send(self.stage(&self.local_objects(&self.sent().stack)?)?, true) {
                     Err(Error::Trunk(refusal))
                         if self.state.head.land_status == LandStatus::Idle =>
@@ -236,52 +221,40 @@ impl WorkingCopy<'_> {
 
     fn is_land_withdrawn(&self) -> Result<bool> {
         let SentLand { stack, is_withdrawn, .. } = self.sent();
-        // Release 0.2.0 changed the commits without a note.
+        // A stored state may have changed commits without that note.
         Ok(*is_withdrawn == Some(true)
             || self.state.commits_to_land().take(stack.len()).ne(stack)
             || self.abandoned_commits()?.iter().any(|(commit, _)| stack.contains(commit)))
     }
 
-    /// Asks the log to refuse every copy of the sent land that is still on its way. Says whether the
-    /// cluster has promised that.
-    fn stop_other_copies(&self) -> Result<bool> {
+    /// Has the log refuse every copy of the sent land that is still on its way, and gives the land's number
+    /// if a copy has got there first. Only then may the land be forgotten.
+    fn give_up_land(&self) -> Result<Option<Seq>> {
         let &SentLand { base, retry_id, .. } = self.sent();
         match self.host.land(LandRequest { base, retry_id, ..LandRequest::default() }) {
-            // An older cluster, or a token that may no longer land, must not freeze the stack.
-            Err(Error::Trunk(it)) if !it.is_retryable() && it.code != ErrorCode::WrongTrunk => {
-                Ok(false)
-            }
-            other => other.map(|_| true),
+            // A token that may no longer land can still see that a copy has landed.
+            Err(Error::Trunk(refusal)) if !refusal.is_retryable() => match self.find_stack() {
+                Ok(Some(seq)) => Ok(Some(seq)),
+                _ => Err(Error::LandMayArrive(refusal)),
+            },
+            Err(Error::Trunk(silence)) => Err(Error::LandMayArrive(silence)),
+            other => other.and_then(|_| self.find_stack()),
         }
     }
 
-    /// Stops the sent land before it is forgotten, and gives its number if it has landed.
-    fn give_up_land(&self) -> Result<Option<Seq>> {
-        let (is_stopped, found) = (self.stop_other_copies()?, self.find_stack()?);
-        if !is_stopped && found.is_none() {
-            self.host.tell(Notice::LandMayStillArrive);
-        }
-        Ok(found)
-    }
-
-    /// Withdraws the sent land, also if the cluster does not answer, and says what has become of it.
-    /// The caller saves the state.
-    pub(super) fn withdraw_land(&mut self) -> Notice {
+    /// Withdraws the sent land, and says what has become of it. The caller saves the state.
+    pub(super) fn withdraw_land(&mut self) -> Result<Notice> {
+        let has_landed =
+            self.state.head.land_status != LandStatus::Unanswered || self.give_up_land()?.is_some();
         self.state.head.sent.iter_mut().for_each(|sent| sent.is_withdrawn = Some(true));
-        if self.state.head.land_status != LandStatus::Unanswered {
-            return Notice::LandHasHappened;
+        if has_landed {
+            return Ok(Notice::LandHasHappened);
         }
-        match self.stop_other_copies().and_then(|is_stopped| Ok((is_stopped, self.find_stack()?))) {
-            Ok((_, Some(_))) => Notice::LandHasHappened,
-            Ok((true, None)) => {
-                // The next `land` must not drop a condition unnoticed, so it settles such a land itself.
-                if self.sent().conditions.unchanged.is_empty() {
-                    (self.state.head.land_status, self.state.head.sent) = (LandStatus::Idle, None);
-                }
-                Notice::LandWithdrawn
-            }
-            Ok((false, None)) | Err(_) => Notice::LandMayStillArrive,
+        // The next `land` must not drop a condition unnoticed, so it settles such a land itself.
+        if self.sent().conditions.unchanged.is_empty() {
+            (self.state.head.land_status, self.state.head.sent) = (LandStatus::Idle, None);
         }
+        Ok(Notice::LandWithdrawn)
     }
 
     /// Moves the base to the land that was sent, and gives the files that did not merge with other lands.

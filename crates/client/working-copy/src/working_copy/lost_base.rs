@@ -1,27 +1,25 @@
 //! Moves a working copy to a trunk that lacks its base, as after a loss of data or an older backup.
 //!
-//! The trunk cannot say how its head differs from a land that it does not have. But a checkout lists
-//! its base's files, so it can work that out, and the rest is an ordinary pull.
+//! Without that base, nothing tells what has happened to a file since. So nothing is merged: a changed
+//! file conflicts with the head, unless the head has the very version that the change was made to.
 //!
-//! A mount lists nothing, and cannot even be served without a base. So it first moves to the head,
-//! which gives it the right version of every file without local work. Its work is then replayed. The
-//! logged edits name their ancestors. Any other file conflicts if the trunk's differs.
+//! A checkout lists its base's files, and so knows those versions. A mount lists nothing, and cannot even
+//! be served without a base. So it first moves to the head, and knows only the versions in its log.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::Path;
 
-use trunkline_model::{ChangeId, FileChange, FileEntry, Mode, RepoPath, Selection, Seq, TrunkId};
+use trunkline_model::{FileChange, FileEntry, Mode, RepoPath, Selection, Seq, TrunkId};
 
 use super::transaction::Transaction;
 use super::{PullOutcome, WorkingCopy, lock_and_load};
 use crate::contents::LOST_BASE;
 use crate::disk::Disk;
-use crate::error::{Error, Result};
+use crate::error::{Error, Result, unless_purged};
 use crate::files::{FileEdit, FileList};
 use crate::host::WorkingCopyHost;
-use crate::lineage::Lineage;
-use crate::state::{Command, LandStatus, Operation, Origin, State, View};
-use crate::work::{Commit, ConflictCause, Edit, Layer, TrunkMoves, Work};
+use crate::state::{Command, LandStatus, Layout, Origin, State, View};
+use crate::work::{ConflictCause, Departures, Edit, Layer, TrunkMoves, Work};
 
 impl State {
     /// A draft's files exist only on its own base.
@@ -104,173 +102,117 @@ impl WorkingCopy<'_> {
         if !self.state.head.has_lost_base {
             return Ok(());
         }
-        let ancestors = self.seen_ancestors()?;
-        let landed = self.landed_from_here()?;
+        let mut transaction = self.begin_without_lost_rules()?;
+        let (logged, work) = (&self.state.view, &mut transaction.after.work);
+        // The snapshot has compared these files with the head, which the user has never seen.
+        let mut unknown = BTreeSet::from_iter(work.edits.keys().cloned());
+        unknown.retain(|path| !logged.work.layers().any(|layer| layer.contains_key(path)));
+        let beneath = Work { edits: Layer::new(), ..work.clone() }.paths();
+        for (path, edit) in work.edits.iter_mut().filter(|(path, _)| !beneath.contains(*path)) {
+            edit.old = logged.work.edits.get(path).map_or(edit.old, |earlier| earlier.old);
+        }
+        if std::mem::take(&mut transaction.after.lacks_old_files) {
+            unknown = work.paths();
+        }
+        self.finish_on_new_trunk(transaction, &unknown)
+    }
+
+    /// Takes a snapshot. If some ignore rules are lost, as a mount's always are, any new file may be one
+    /// that they hid, and so stays hidden. A renamed file was tracked before.
+    fn begin_without_lost_rules(&self) -> Result<Transaction> {
         let mut found = self.differences(&Selection::everything())?;
-        // A rule of the lost base may have hidden any new file that no command has seen.
-        let mut known = self.state.view.work.paths();
-        known.extend(ancestors.keys().cloned());
-        known.extend(self.renames(&found.edits).into_iter().map(|(_, to)| to));
-        let landed_contents =
-            HashSet::<_>::from_iter(landed.iter().map(|(path, file)| (path, *file)));
-        let hidden = found.edits.extract_if(.., |FileEdit { path, old, new }| {
-            old.is_none()
-                && !known.contains(path)
-                && new.is_none_or(|file| !landed_contents.contains(&(path, file)))
-        });
-        found.ignored.extend(hidden.map(|edit| edit.path));
-        let mut transaction = self.begin_with(found, &Vec::new().into())?;
-        transaction.changes_outer_rules = true;
-        let mut seen = BTreeSet::new();
-        let view = &mut transaction.after;
-        let known_count = view.work.stack.len() + view.work.held.len();
-        for (index, layer) in view.work.layers_mut().enumerate() {
-            let is_known = index < known_count && !view.lacks_old_files;
-            for (path, edit) in layer {
-                // The snapshot has compared this file with the head, which the user has never seen.
-                if seen.insert(path.clone()) && !is_known {
-                    let earlier =
-                        self.state.view.work.edits.get(path).filter(|_| !view.lacks_old_files);
-                    edit.old = earlier
-                        .map_or(ancestors.get(path).copied().flatten(), |earlier| earlier.old);
-                    if edit.new.is_none() && edit.old.is_none() && earlier.is_none() {
-                        *edit = edit.clone().disputed(ConflictCause::Unconfirmed);
-                    }
-                }
-            }
+        let mut known = BTreeSet::new();
+        if found.lacks_rules || self.origin().layout == Layout::Mount {
+            known = self.state.view.work.paths();
+            known.extend(self.renames(&found.edits).into_iter().map(|(_, to)| to));
+            let hidden = found
+                .edits
+                .extract_if(.., |edit| edit.old.is_none() && !known.contains(&edit.path));
+            found.ignored.extend(hidden.map(|edit| edit.path));
         }
-        view.lacks_old_files = false;
-        // The lost base may have had such a file.
-        let mut doubtful = self.unlogged_edits(&transaction, |edit| edit.old.is_none());
-        doubtful.retain(|path| !ancestors.contains_key(path));
-        // A file that has landed from here is no work, although it may have stayed in the upper layer.
-        for (path, file) in landed {
-            let edits = &mut transaction.after.work.edits;
-            if doubtful.binary_search(&path).is_ok()
-                && edits.get(&path).is_some_and(|it| it.new == Some(file))
-            {
-                edits.remove(&path);
-                self.copy_displaced(self.origin().base, LOST_BASE, &path, file)?;
-            }
-        }
-        self.finish_on_new_trunk(transaction, doubtful)
+        let transaction = self.begin_with(found, &known.into_iter().collect())?;
+        Ok(Transaction { changes_outer_rules: true, ..transaction })
     }
 
-    /// The files of the commits that have landed, as far as the operation log remembers them.
-    fn landed_from_here(&self) -> Result<Vec<(RepoPath, FileEntry)>> {
-        let (head, mut files) = (&self.state.head, Vec::new());
-        for entry in
-            head.log.iter().filter(|it| matches!(it.command, Command::Landed(_) | Command::Pull))
-        {
-            let Operation { before, after, .. } =
-                head.read(&self.disk.state_folder(), entry.number)?;
-            let has_left =
-                |old: &Commit| after.work.stack.iter().all(|it| it.change_id != old.change_id);
-            let edits = before.work.stack.into_iter().filter(has_left).flat_map(|it| it.edits);
-            files.extend(edits.filter_map(|(path, edit)| Some((path, edit.new?))));
-        }
-        Ok(files)
-    }
-
-    /// The paths of the snapshot's edits of one kind that no operation has seen.
-    fn unlogged_edits(
-        &self,
-        transaction: &Transaction,
-        is_of_kind: impl Fn(&Edit) -> bool,
-    ) -> Vec<RepoPath> {
-        let (logged, edits) = (self.state.view.work.paths(), transaction.before.work.edits.iter());
-        let unlogged = edits.filter(|(path, edit)| is_of_kind(edit) && !logged.contains(*path));
-        unlogged.map(|(path, _)| path.clone()).collect()
-    }
-
-    /// Takes what has landed on the new trunk out of the transaction's commits.
-    fn subtract_lands_on_new_trunk(
-        &mut self,
-        transaction: &mut Transaction,
-    ) -> Result<BTreeSet<ChangeId>> {
-        let View { work, origin, .. } = &transaction.after;
-        let lands = self.find_lands_without_base(work, origin.base)?;
-        let base = self.bases(transaction, lands.values().flat_map(|it| it.former_paths()))?.old;
-        self.subtract_lands(transaction, &base, &lands)
-    }
-
-    /// The edited files that have left their names on the new trunk, each with the last land that had it.
-    fn departed_files<'e>(
-        &self,
-        edits: impl Iterator<Item = (&'e RepoPath, &'e Edit)>,
-        head: Seq,
-    ) -> Result<BTreeMap<RepoPath, Seq>> {
-        let (mut lineage, mut departed) = (Lineage::new(&self.contents), BTreeMap::new());
-        let replaced = Vec::from_iter(edits.filter_map(|(path, edit)| Some((path, edit.old?))));
-        lineage.expect(replaced.iter().map(|(path, _)| *path));
-        for (path, old) in replaced {
-            let land = lineage.last_land_before_departure(path, old, head)?;
-            departed.extend(land.map(|land| (path.clone(), land)));
-        }
-        Ok(departed)
-    }
-
-    /// Replays the work. The uncommitted edits at the `doubtful` paths become conflicts.
+    /// Replays the work and each shelf. At the `unknown` paths, the version that was changed is not known.
     fn finish_on_new_trunk(
         &mut self,
         mut transaction: Transaction,
-        mut doubtful: Vec<RepoPath>,
+        unknown: &BTreeSet<RepoPath>,
     ) -> Result<()> {
-        // Once the base has moved, no later pull or `unshelve` looks at the lands up to it.
+        // The new trunk gives other lands the numbers of the lost ones, so no shelf can keep its base.
         for (name, mut shelf) in std::mem::take(&mut transaction.after.shelves) {
             std::mem::swap(&mut transaction.after.work, &mut shelf.work);
-            let remainders = self.subtract_lands_on_new_trunk(&mut transaction)?;
+            self.replay_without_base(&mut transaction, &BTreeSet::new())?;
             std::mem::swap(&mut transaction.after.work, &mut shelf.work);
-            shelf.work.drop_if_empty(&remainders);
-            // The new trunk gives other lands the numbers of the lost ones. `unshelve` must still see
-            // the lands that have renamed or deleted the shelf's files.
-            let head = transaction.after.origin.base;
-            let departed = self.departed_files(shelf.work.first_edits(), head)?;
-            shelf.base = departed.into_values().min().unwrap_or(head);
+            shelf.base = transaction.after.origin.base;
             for (id, record) in shelf.drafts.iter_mut().flatten() {
                 record.forget_lost_base(self.host.draft(id)?.as_ref());
             }
             transaction.after.shelves.insert(name, shelf);
         }
-        let remainders = self.subtract_lands_on_new_trunk(&mut transaction)?;
-        let (bases, work) = (self.bases(&transaction, [])?, &mut transaction.after.work);
-        let on_lost_base = work.clone();
-        self.settle_deletions_of_missing_files(
-            work,
-            &bases,
-            transaction.after.origin.base,
-            &doubtful,
-        )?;
-        let base = bases.new;
-        self.secure_moved_contents(work, &base)?;
-        let contested = work
-            .first_edits()
-            .filter(|(path, edit)| base.get(path).is_some_and(|it| Some(it) != edit.old));
-        let departed = self.departed_files(contested, transaction.after.origin.base)?;
-        let departures = departed.into_keys().map(|path| (path, None)).collect();
-        let moves = TrunkMoves { departures, ..TrunkMoves::default() };
+        self.replay_without_base(&mut transaction, unknown)?;
         transaction.after.pull_start = None;
-        self.replay_with(&mut transaction, &moves, |merger| merger.without_needing_the_trunk())?;
-        transaction.after.work.drop_if_empty(&remainders);
-        doubtful
-            .retain(|path| transaction.after.work.uncommitted().any(|it| it.contains_key(path)));
-        if !doubtful.is_empty() {
-            let edits = transaction.after.work.layers_mut().flatten();
-            for (_, edit) in
-                edits.filter(|(path, edit)| edit.is_plain() && doubtful.binary_search(path).is_ok())
-            {
-                *edit = edit.clone().disputed(ConflictCause::Unconfirmed);
-            }
-            self.replay(&mut transaction)?;
-        }
-        // A merge takes the lines of the lost lands out of a file that has local work too.
-        let merged = transaction.after.work.shown(&base);
-        for FileEdit { path, old, .. } in on_lost_base.shown(&base).edits_to(&merged, &[]) {
-            if let Some(file) = old.filter(|file| self.contents.is_local(file)) {
-                self.copy_displaced(self.origin().base, LOST_BASE, &path, file)?;
-            }
-        }
         self.finish(Command::Repair, transaction)
+    }
+
+    fn replay_without_base(
+        &mut self,
+        transaction: &mut Transaction,
+        unknown: &BTreeSet<RepoPath>,
+    ) -> Result<()> {
+        // Once the base has moved, no later pull or `unshelve` looks at the lands up to it.
+        let View { work, origin, .. } = &transaction.after;
+        let lands = self.find_lands_without_base(work, origin.base)?;
+        let base = self.bases(transaction, lands.values().flat_map(|it| it.former_paths()))?.old;
+        let remainders = self.subtract_lands(transaction, &base, &lands)?;
+
+        let (head, work) = (self.bases(transaction, [])?.new, &mut transaction.after.work);
+        self.secure_moved_contents(work, &head)?;
+        let moves =
+            TrunkMoves { departures: oppose(work, &head, unknown), ..TrunkMoves::default() };
+        self.replay_with(transaction, &moves, |merger| merger.without_needing_the_trunk())?;
+        transaction.after.work.drop_if_empty(&remainders);
+        Ok(())
+    }
+
+    /// Stores the contents that the work has only moved, and that may not be on the new trunk. If such a
+    /// content is nowhere, its file leaves the work as a conflict, so that the rest can land.
+    fn secure_moved_contents(&self, work: &mut Work, base: &FileList) -> Result<()> {
+        let on_trunk = HashSet::<_>::from_iter(
+            work.paths().iter().filter_map(|path| Some(base.get(path)?.content)),
+        );
+        let mut emptied = BTreeSet::new();
+        for layer in work.layers_mut() {
+            for (path, edit) in layer {
+                edit.old.take_if(|_| emptied.remove(path));
+                let Some(file) = edit
+                    .new
+                    .filter(|it| !on_trunk.contains(&it.content) && !self.contents.is_local(it))
+                else {
+                    continue;
+                };
+                match self.contents.copy_from_cluster(&self.disk, [file].into_iter()) {
+                    Err(Error::Trunk(cause)) if cause.is_missing_object() => {
+                        *edit = Edit::between(edit.old, None).disputed(ConflictCause::Unconfirmed);
+                        emptied.insert(path.clone());
+                        self.remove_unreadable_file(path, file)?;
+                    }
+                    other => drop(unless_purged(other)?),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// A mount has no bytes for a file that it has only moved, and a step reads each file that it removes.
+    fn remove_unreadable_file(&self, path: &RepoPath, file: FileEntry) -> Result<()> {
+        if self.origin().layout == Layout::Mount
+            && self.host.landed_files(vec![path.clone()])? == [Some(file)]
+        {
+            self.disk.take_away(path, &self.disk.temporary())?;
+        }
+        Ok(())
     }
 
     /// Makes this checkout one of `trunk`, and replays its work on the head. This pull cannot be aborted.
@@ -304,11 +246,12 @@ impl WorkingCopy<'_> {
             Transaction { base_changes: changes.collect(), ..self.begin_without_lost_rules()? };
         transaction.after.origin =
             Origin { trunk, base: seq, base_id: manifest.at_id, ..self.origin().clone() };
-        transaction.changes_outer_rules = true;
-        // A moved folder of an overlay lacks the files that the substituted lower layers lack.
-        let doubtful =
-            self.unlogged_edits(&transaction, |edit| chosen.is_some() && edit.new.is_none());
-        self.finish_on_new_trunk(transaction, doubtful)?;
+        // An overlay seems to have deleted the files that its substituted lower layers lack.
+        let (logged, edits) = (self.state.view.work.paths(), &mut transaction.after.work.edits);
+        let missing = edits.iter().filter(|(_, edit)| chosen.is_some() && edit.new.is_none());
+        let unknown = &BTreeSet::from_iter(missing.map(|(path, _)| path.clone())) - &logged;
+        edits.retain(|path, _| !unknown.contains(path) || new_base.get(path).is_some());
+        self.finish_on_new_trunk(transaction, &unknown)?;
         Ok(PullOutcome {
             seq,
             file_count,
@@ -344,21 +287,6 @@ impl WorkingCopy<'_> {
         Ok(transaction)
     }
 
-    /// Takes a snapshot. If ignore rules outside the checkout are lost, any new file may be one that they
-    /// hid, and so stays hidden. A renamed file was tracked before.
-    fn begin_without_lost_rules(&self) -> Result<Transaction> {
-        let mut found = self.differences(&Selection::everything())?;
-        let mut known = BTreeSet::new();
-        if found.lacks_rules {
-            known = self.state.view.work.paths();
-            known.extend(self.renames(&found.edits).into_iter().map(|(_, to)| to));
-            let added =
-                found.edits.iter().filter(|it| it.old.is_none() && !known.contains(&it.path));
-            found.ignored.extend(added.map(|edit| edit.path.clone()));
-        }
-        self.begin_with(found, &known.into_iter().collect())
-    }
-
     /// The work holds no copy of a file that it has only moved, and the trunk may have lost that file.
     fn store_moved_files(&self, edits: &[FileEdit]) -> Result<()> {
         let mut changes = self.state.stack_changes();
@@ -383,6 +311,38 @@ impl WorkingCopy<'_> {
         }
         Ok(())
     }
+}
+
+/// Prepares a conflict for each path at which the `head` lacks the version that the work has changed.
+/// Gives the paths at which the replay must show the head's file beside the user's.
+fn oppose(work: &mut Work, head: &FileList, unknown: &BTreeSet<RepoPath>) -> Departures {
+    let (mut seen, mut departures) = (BTreeSet::new(), Departures::new());
+    for layer in work.layers_mut() {
+        let mut contested = BTreeSet::new();
+        for (path, edit) in layer.iter_mut().filter(|(path, _)| seen.insert((*path).clone())) {
+            let (theirs, is_known) = (head.get(path), !unknown.contains(path));
+            if is_known && edit.old == theirs {
+                continue;
+            }
+            // The other side of an earlier conflict is lost.
+            let (old, new) = edit.own_side();
+            *edit = match theirs {
+                None if is_known && old.is_none() => Edit::between(None, new),
+                None => Edit::between(None, new).disputed(ConflictCause::Unconfirmed),
+                Some(_) if is_known && old == theirs => Edit::between(old, new),
+                Some(_) => {
+                    departures.insert(path.clone(), None);
+                    Edit::between(theirs, new)
+                }
+            };
+            contested.insert(path.clone());
+        }
+        // The two halves of a rename are resolved apart.
+        for edit in layer.values_mut() {
+            edit.copied_from.take_if(|from| contested.contains(from));
+        }
+    }
+    departures
 }
 
 /// The paths at which two lists differ.

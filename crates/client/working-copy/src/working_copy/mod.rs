@@ -16,7 +16,6 @@ mod land;
 mod landed;
 mod late_edits;
 mod lost_base;
-mod lost_files;
 mod lost_rules;
 mod merging;
 mod overlay_copy;
@@ -24,7 +23,6 @@ mod power_cut;
 mod pull;
 mod release;
 mod round_trip;
-mod seen_ancestors;
 mod storing;
 mod tracking;
 mod transaction;
@@ -276,7 +274,6 @@ impl<'a> WorkingCopy<'a> {
     /// What has not been committed among the selected files, and all conflicts.
     pub fn status(&self, selection: &Selection) -> Result<WorkingCopyStatus> {
         let found = self.differences(selection)?;
-        self.note_ancestors(&found, selection);
         let Differences { edits, filled_links, nested, lacks_rules, .. } = found;
         let unresolved = self.open_conflicts()?;
         let committed = self.state.view.work.stack.iter().flat_map(|commit| &commit.edits);

@@ -2,8 +2,8 @@
 //!
 //! Two requests can land a commit after their command has ended: a land that got no answer, and a
 //! submit that waits. Every operation passes through here, and ends those requests if it changes or
-//! removes their commits. Both are ended before the operation takes effect. If the cluster does not
-//! confirm the end of a land, the user is told, and the next command that needs the trunk tries again.
+//! removes their commits. The operation takes effect only once the cluster has confirmed that both are
+//! ended, so no clock matters.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -59,7 +59,7 @@ impl WorkingCopy<'_> {
     /// Withdraws the land that an earlier command has left unfinished, if it holds this commit.
     pub fn withdraw_land_of(&mut self, id: &ChangeId) -> Result<()> {
         if self.state.head.sent.iter().flat_map(|sent| &sent.stack).any(|it| it.change_id == *id) {
-            let notice = self.withdraw_land();
+            let notice = self.withdraw_land()?;
             self.save()?;
             self.host.tell(notice);
         }
@@ -115,10 +115,10 @@ impl WorkingCopy<'_> {
         }
         let unmentioned = unmentioned.into_iter().filter(|_| !has_cancelled);
         let mut notices = Vec::from_iter(unmentioned.map(Notice::DraftStays));
-        if self.state.head.sent.as_ref().is_some_and(|sent| !staying.starts_with(&sent.stack))
-            && self.state.commits_to_land().ne(&staying)
-        {
-            notices.push(self.withdraw_land());
+        let present = Vec::from_iter(self.state.commits_to_land().cloned());
+        let sent = self.state.head.sent.as_ref().map(|sent| &sent.stack);
+        if sent.is_some_and(|sent| present.starts_with(sent) && !staying.starts_with(sent)) {
+            notices.push(self.withdraw_land()?);
         }
         Ok(notices)
     }

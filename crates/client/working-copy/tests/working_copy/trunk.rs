@@ -302,10 +302,6 @@ impl WorkingCopyHost for MemoryTrunk {
         Ok(self.call()?.find(&stack[stack.len() - 1].change_id).unwrap())
     }
 
-    fn require_policies(&self) -> Result<()> {
-        self.call()?.require_upgrade()
-    }
-
     fn find_change(&self, id: &ChangeId) -> Result<Option<Seq>> {
         Ok(self.call()?.find(id))
     }
