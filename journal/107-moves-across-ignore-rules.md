@@ -1,7 +1,6 @@
 # 107. A move across an ignore rule is refused, not guessed
 
-**Today.** A commit is refused if a tracked file seems to have moved to an ignored name, or an ignored file to a name that counts. The user decides with `track`, a rule, or a commit by name.
-The search has since been [widened to all ignored files](bugs/use-move-to-an-ignored-name-lands-as-a-deletion.md), so it notices more than this entry says.
+**Today.** Nothing looks for such moves. [Entry 505](505-ignored-files-without-guesses.md) replaced this decision.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # 335. A land is withdrawn at once, by whoever knows its id
 
-**Today.** The command that takes a commit back withdraws its unanswered land before it changes anything. Only a positive answer counts as a withdrawal. Without one, the command says that the commit can still land.
+**Today.** The command that takes a commit back withdraws its unanswered land before it changes anything. Only a positive answer counts as a withdrawal. Without one, [the command refuses](506-refusing-in-rare-states.md).
 
 ## The problem
 

@@ -1,7 +1,6 @@
 # 395. Each copy of a working copy's land expires
 
-**Today.** Each attempt of a land from a working copy names a window of 7 s. A replica refuses a copy that arrives outside it, and gives its own time. The client then sends another copy.
-The first window too now [goes by a replica's clock](425-a-lands-window-goes-by-a-replicas-clock.md).
+**Today.** Commands send no window, and [refuse offline instead](506-refusing-in-rare-states.md). Replicas still honour the window of a command of 0.3.0.
 
 ## The problem
 

@@ -1,7 +1,6 @@
 # 420. Recognizing an ignored file after a move
 
-**Today.** Each scan records the identities of the topmost ignored files and folders in `.trunkline/seen-ignored`, and of up to 2,000 entries beneath them. Each operation adds the files that it keeps hidden.
-A commit refuses a new file if that file, or a folder above it, has left a recorded path. A file must have kept its own name.
+**Today.** No identities are recorded. [Entry 505](505-ignored-files-without-guesses.md) replaced this decision.
 
 ## The problem
 

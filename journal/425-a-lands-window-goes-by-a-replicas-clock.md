@@ -1,6 +1,6 @@
 # 425. A land's window goes by a replica's clock
 
-**Today.** A working copy asks a replica for its time before it sends a land. The window of each copy is that time, plus what has passed since on the client's monotonic clock. The client's wall clock plays no part.
+**Today.** Commands send no window, and [refuse offline instead](506-refusing-in-rare-states.md). Replicas still state their time to a command of 0.3.0.
 
 ## The problem
 

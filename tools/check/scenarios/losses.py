@@ -204,6 +204,11 @@ def reattach_on_a_lost_base(it):
     for work, messages in zip(copies, before):
         it.do("daemon", "stop")
         code, said = work.attempt("pull", "--reattach")
+        if work.method == "mount":
+            # A lost rule may have ignored the new file. So it must not count until it is tracked.
+            held_back = [work.changed(), work.do("track", work.top / "mount.new")["tracked"]]
+            tracked = str((work.top / "mount.new").relative_to(work.root))
+            it.observe("P157 P312", "a mount's new file before and after `track`", held_back, [[], [tracked]])
         it.observe("P157", "the uncommitted files after `pull --reattach`", work.changed(), [f"{work.method}.new"])
         found = [
             code,

@@ -385,7 +385,7 @@ fn a_land_of_half_of_a_rename_neither_copies_nor_deletes_the_file() {
 }
 
 #[test]
-fn a_reattached_mount_merges_an_edit_that_only_status_has_seen() {
+fn an_edit_that_no_operation_has_recorded_conflicts_in_a_reattached_mount() {
     if !needs::fuse() {
         return;
     }
@@ -397,6 +397,6 @@ fn a_reattached_mount_merges_an_edit_that_only_status_has_seen() {
     );
     cluster.run("daemon stop").ok();
     let cluster = destroy_and_restore(cluster, "safe");
-    cluster.run_in("work", "pull --reattach").ok();
-    assert_eq!(in_work(&cluster, "tail -2 a"), "20\nmine\n");
+    assert_eq!(cluster.run_in("work", "pull --reattach").code(), 3);
+    assert!(cluster.read("work/a").contains("20\nmine\n=======\n1\n"));
 }

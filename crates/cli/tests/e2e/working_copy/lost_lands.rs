@@ -33,7 +33,14 @@ fn checkouts_of_a_lost_land_are_refused_until_they_replay_their_work_on_the_new_
         for command in ["land --json", "pull --json"] {
             assert_eq!(cluster.run_in(&folder, command).error_json(1)["error"], "wrong_trunk");
         }
-        cluster.run_in(&folder, "pull --reattach").ok();
+        assert_eq!(cluster.run_in(&folder, "pull --reattach").code(), 3);
+        // The file shows the user's version with the lost line, and then the head's.
+        let resolve = format!(
+            "cd {folder}; head -n 2 a | grep lost; sed -i '1,/^=======/d; /^>>>>>>>/d' a
+            sed -i s/{}/mine/ a",
+            3 * seq - 1
+        );
+        cluster.shell(&resolve).ok();
         let kept =
             format!("cd {folder}; test ! -e new; cat [58] .trunkline/displaced/2/lost-base/new");
         assert!(cluster.shell(&kept).ok().ends_with("edit\nlost\n"));
@@ -139,22 +146,28 @@ fn a_mount_of_a_lost_land_replays_its_work_and_overwrites_nothing_unseen() {
     assert_eq!(cluster.run_in("work", "pull --abort").code(), 1);
     assert_eq!(cluster.run_in("work", "land").code(), 3);
     cluster.shell("cd work; grep theirs$ a; grep mine$ a; echo both > a").ok();
+    // The edit of the renamed file does not follow it.
+    cluster.shell("cd work; grep theirs$ b; rm b; sed -i s/1/theirs/ moved").ok();
     assert_eq!(cluster.run_in("work", "pull --continue").code(), 3);
-    cluster.shell("cd work; grep theirs$ c; rm c; trunkline land -m Delete").ok();
+    cluster
+        .shell("cd work; grep theirs$ c; rm c; trunkline resolve b; trunkline land -m Delete")
+        .ok();
     assert_eq!(cluster.run_in("work", "status --json").json()["base"], 5);
     let landed = cluster.shell("trunkline checkout all >&2; cd all; ls; cat a; xargs < moved").ok();
     assert_eq!(landed, "a\nadded\nmoved\nother\nboth\ntheirs 2 3 4 5 6 7 8 mine\n");
 }
 
 #[test]
-fn a_lost_land_in_a_file_with_later_edits_is_kept_and_stops_a_release() {
+fn a_lost_land_in_a_file_with_later_edits_stays_in_its_conflict_and_stops_a_release() {
     let mut cluster = before_a_loss();
     Kind::Plain.make(&cluster, "work");
     let work = "sed -i s/1/lost/ a; trunkline land -m Lost; sed -i s/9/later/ a";
     cluster.shell(&format!("cd work; {work}")).ok();
+    let ours = cluster.read("work/a");
     cluster.lose_all_but_the_survivor();
 
-    cluster.shell("cd work; trunkline pull --reattach; trunkline land -m Later").ok();
+    assert_eq!(cluster.run_in("work", "pull --reattach").code(), 3);
+    assert_eq!(cluster.run_in("work", "land -m Later").code(), 3);
     assert_eq!(cluster.run("release work").code(), 1);
-    assert!(cluster.read("work/.trunkline/displaced/2/lost-base/a").starts_with("lost\n"));
+    assert!(cluster.read("work/a").contains(&ours));
 }

@@ -118,6 +118,8 @@ fn deletions_and_binary_files_conflict_too() {
     New files in this commit:
       both
       same
+    Deleted files in this commit:
+      list
     $ trunkline pull 2>&1 | grep -v Hint
     Error: moved to trunk 2, but these files did not merge in commit 1 of 1, "Ours"
       binary
@@ -189,6 +191,9 @@ fn local_work_in_the_way_is_moved_aside() {
       lib
       list/1
       thing/in
+    Deleted files in this commit:
+      lib/other
+      list
     $ trunkline pull 2>&1 | grep -v Hint
     Error: moved to trunk 2, but these files did not merge in commit 1 of 1, "Ours"
       lib~local/new
@@ -255,6 +260,8 @@ fn an_emptied_folder_goes_and_a_name_that_is_coming_is_not_taken() {
     New files in this commit:
       thing/in
       thing~local
+    Deleted files in this commit:
+      two/b
     $ trunkline pull 2>&1 | grep -v Hint
     Error: moved to trunk 2, but these files did not merge
       thing~local2
@@ -313,6 +320,9 @@ fn nothing_is_written_through_a_symlink() {
     $ elsewhere 'rm trap lib/other; mkdir trap; echo gotcha > trap/other'
     New files in this commit:
       trap/other
+    Deleted files in this commit:
+      lib/other
+      trap
     $ trunkline pull; trunkline status
     At trunk 3; 3 files changed.
     Based on trunk 3.

@@ -147,6 +147,8 @@ fn local_work_outlives_the_daemon_and_the_cache() {
     $ trunkline daemon stop; cd ../work; trunkline land -m Three
     Stopped the node cache.
     Mounted $ROOT/work again. A shell that is in it must `cd "$PWD"`.
+    Deleted files in this commit:
+      b
     Landed 2 commits as 2 to 3.
     $ cd ..; trunkline mount work --at 1
     Error: $ROOT/work is a mount of trunk 3 already
@@ -209,6 +211,8 @@ fn a_pull_reaches_whatever_the_kernel_has_cached() {
     $ elsewhere 'echo new | tee d/size d/new > open; rm -r gone; ln -sfn new link'
     New files in this commit:
       d/new
+    Deleted files in this commit:
+      gone/f
     $ trunkline pull; pwd -P
     At trunk 2; 5 files changed.
     $ROOT/work/d
@@ -371,6 +375,8 @@ fn a_bypassed_folder_shows_the_tracked_files_that_come_into_it() {
     Reverted 1 file.
     1
     $ echo 3 > lib/out/keep; rm -r lib/out/sub; trunkline land -m Edited; trunkline cat lib/out/keep
+    Deleted files in this commit:
+      lib/out/sub/gone
     Landed as 3.
     3
     $ trunkline daemon stop; cd ..; trunkline mount work; cd work; grep -r . lib/out | sort; trunkline status

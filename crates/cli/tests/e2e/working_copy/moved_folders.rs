@@ -4,6 +4,7 @@ use insta::assert_snapshot;
 
 use super::{Kind, in_every_kind, printed};
 use crate::harness::Cluster;
+use crate::upgrades::version::Version;
 
 #[test]
 fn a_land_lists_the_files_that_a_move_has_taken_across_an_ignore_rule() {
@@ -30,6 +31,22 @@ fn a_land_lists_the_files_that_a_move_has_taken_across_an_ignore_rule() {
       new/expected.log
     Landed as 3.
     ");
+}
+
+/// The oldest supported command notes moves that it doubts, and tracked files that have vanished.
+#[test]
+fn a_working_copy_with_an_older_commands_notes_of_moves_opens_whole() {
+    let Some(older) = Version::oldest() else { return };
+    let files = "mkdir app; seq 9 > app/main; printf '*.log\\n/app/key\\n' > .gitignore";
+    let cluster = Kind::Plain.in_new_cluster(files);
+    let script = "cd work; for name in a b; do echo $name > $name.log; done; trunkline track .
+        rm a.log b.log; echo 1 > new; trunkline commit -m New; trunkline track --undo a.log
+        echo secret > app/key; trunkline status; mv app lib; trunkline commit -m Move app lib/main
+        mv lib/main lib/main.log; ! trunkline commit -m Refused";
+    older.shell(&cluster, script);
+    let script = "set -e; trunkline diff --name-only; quietly revert --all; quietly land
+        trunkline ls lib; cat lib/key; quietly undo --to 4; cat new";
+    assert_eq!(printed(&cluster, script), "lib/main\nmain\nsecret\n1\n");
 }
 
 #[test]

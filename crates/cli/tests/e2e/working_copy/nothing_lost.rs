@@ -316,6 +316,8 @@ fn a_backout_restores_a_file_that_is_now_ignored() {
         trunkline land -m Back; trunkline ls out
     "), @"
     $ elsewhere 'rm -r out; echo 4 >> list'; elsewhere 'echo out > .gitignore'; trunkline pull
+    Deleted files in this commit:
+      out/made
     New files in this commit:
       .gitignore
     At trunk 3; 3 files changed.
@@ -348,6 +350,9 @@ fn our_version_of_a_file_that_was_deleted_and_ignored_lands() {
     $ elsewhere 'rm list other; (echo list; echo other) > .gitignore'; trunkline pull > /dev/null 2>&1
     New files in this commit:
       .gitignore
+    Deleted files in this commit:
+      list
+      other
     [exit 3]
     $ sed -i '/^[<=>]/d' list; trunkline pull --continue > /dev/null 2>&1
     [exit 3]

@@ -142,6 +142,8 @@ fn an_abort_brings_back_all_that_was_there() {
     New files in this commit:
       lib
       new
+    Deleted files in this commit:
+      lib/other
     $ trunkline pull 2>&1 | grep Error; sed -i '/^[<=>]/d' list third; rm -r lib~local; trunkline resolve lib~local/new; trunkline commit --amend
     Error: moved to trunk 2, but these files did not merge in commit 1 of 2, "First"
     Resolved 1 conflict.
@@ -173,6 +175,8 @@ fn an_abort_undoes_the_merges_of_uncommitted_edits() {
     New files in this commit:
       lib
       thing/in
+    Deleted files in this commit:
+      lib/other
     $ trunkline pull 2>&1 | grep -v Hint
     Error: moved to trunk 2, but these files did not merge
       lib~local/new
@@ -196,6 +200,9 @@ fn a_rename_conflicts_with_a_deletion_on_either_side() {
     $ mv list renamed; rm third; trunkline commit -m Ours; mv lib/other uncommitted
     Committed <id> Ours (3 files).
     $ elsewhere 'rm list lib/other; mv third theirs' Tidy
+    Deleted files in this commit:
+      lib/other
+      list
     $ trunkline pull 2>&1 | grep -v Hint; grep '^[<>]' renamed theirs
     Followed third to theirs.
     Error: moved to trunk 2, but these files did not merge in commit 1 of 1, "Ours"
@@ -258,6 +265,8 @@ fn modes_merge_unless_both_sides_chose_one() {
     $ elsewhere 'chmod +x list; echo more >> third; rm lib/other; echo same > both; chmod +x both'
     New files in this commit:
       both
+    Deleted files in this commit:
+      lib/other
     $ trunkline pull 2>&1 | grep -v Hint
     Followed list to moved.
     Error: moved to trunk 2, but these files did not merge in commit 1 of 1, "Ours"

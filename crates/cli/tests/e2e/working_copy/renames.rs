@@ -47,7 +47,8 @@ fn our_deletion_lands_after_it_has_followed_a_file_into_an_untouched_folder() {
         trunkline pull --continue; trunkline status; trunkline land -m Delete; trunkline ls old
     ";
     let said = in_every_kind(&format!("{FILES}; ln -s c link"), script);
-    assert!(said.contains("  deleted  old/link\nLanded as 3.\n"), "{said}");
+    let landed = "  deleted  old/link\nDeleted files in this commit:\n  old/link\nLanded as 3.\n";
+    assert!(said.contains(landed), "{said}");
 }
 
 #[test]

@@ -43,9 +43,8 @@ fn local_commits_land_on_the_restored_trunk() {
     // Its base is newer than the backup, so even the ancestor of its edit is lost.
     cluster.shell("trunkline daemon stop; rm -r ${TRUNKLINE_CACHE_DIR:?}").ok();
     assert_eq!(cluster.run_in("ahead", "pull --reattach").code(), 3);
-    // One copy is the commit's, and one is in `lost-base`.
-    assert_eq!(cluster.shell("cat ahead/.trunkline/displaced/2/*/start").ok(), "3\n3\n");
-    cluster.shell("cd ahead; echo resolved > start; trunkline land").ok();
+    assert_eq!(cluster.shell("cat ahead/.trunkline/displaced/2/*/start").ok(), "3\n");
+    cluster.shell("cd ahead; echo resolved > start; trunkline resolve new; trunkline land").ok();
     assert_eq!(cluster.run("cat start").ok(), "resolved\n");
     assert_eq!(cluster.run("cat moved").ok(), "lost\n");
 }
@@ -131,9 +130,10 @@ fn a_lost_land_that_was_merged_into_a_saved_commit_is_not_undone_when_it_lands_a
 #[test]
 fn an_uncommitted_move_of_a_lost_file_outlasts_a_shelf() {
     let before = "back_up; elsewhere 'echo lost > old'; quietly pull; mv old new";
-    let after = "quietly pull --reattach; quietly shelve; quietly unshelve; quietly land -m Move
-        trunkline cat new";
-    assert_eq!(printed(&restored_after(Kind::Plain, before), after), "lost\n");
+    let after =
+        "set -e; code pull --reattach; quietly resolve old; quietly shelve; quietly unshelve
+        quietly land -m Move; trunkline cat new";
+    assert_eq!(printed(&restored_after(Kind::Plain, before), after), "3\nlost\n");
 }
 
 #[test]
@@ -154,7 +154,7 @@ fn a_reattached_mount_keeps_a_file_hidden_that_a_lost_rule_may_have_hidden() {
         let cluster = restored_after(Kind::Mount, before);
         let reattached = cluster.run_in("work", "pull --reattach");
         assert!(reattached.to_string().contains("stay hidden:\n  app/.env"), "{reattached}");
-        let after = "set -e; code resolve . > /dev/null; quietly land -m Move; cd ..
+        let after = "set -e; rm app/main; quietly resolve .; quietly land -m Move; cd ..
             code cat app/.env; code release work; trunkline cat app/moved | wc -l";
         assert_eq!(printed(&cluster, after), "1\n1\n20\n");
     }
@@ -168,10 +168,10 @@ fn a_reattached_mount_does_not_add_a_landed_file_that_has_been_deleted() {
         let cluster = restored_after(Kind::Mount, before);
         elsewhere(&cluster, "rm debug");
         let reattached = cluster.run_in("work", "pull --reattach");
-        assert!(reattached.to_string().contains("stay hidden:\n  unseen"), "{reattached}");
-        let script = "trunkline diff --name-only; quietly track unseen; quietly land -m Add; ls
-            cd ..; trunkline cat unseen";
-        assert_eq!(printed(&cluster, script), "app\nunseen\nnew\n");
+        assert!(reattached.to_string().contains("stay hidden:\n  debug\n  unseen"), "{reattached}");
+        let script = "trunkline diff --name-only; quietly track unseen; quietly land -m Add
+            cd ..; trunkline ls; trunkline cat unseen";
+        assert_eq!(printed(&cluster, script), "app/\nunseen\nnew\n");
     }
 }
 
@@ -207,8 +207,10 @@ fn reattached_work_stays_out_of_another_file_that_has_taken_the_name() {
     printed(&cluster, work);
     let cluster = destroy_and_restore(cluster, "safe");
     let script = "set -e; elsewhere 'mv a c; mv b d'; elsewhere 'seq 0 20 > a; seq 29 50 > b'
-        code pull --reattach; quietly revert b; quietly pull; code unshelve; grep -l shelved a c";
-    assert_eq!(printed(&cluster, script), "3\n0\nc\n");
+        code pull --reattach; quietly revert b; quietly pull; code unshelve; code land -m Ours";
+    assert_eq!(printed(&cluster, script), "3\n3\n3\n");
+    let conflict = cluster.read("work/a");
+    assert!(conflict.contains("14\nshelved\n") && conflict.contains("=======\n0\n"), "{conflict}");
 }
 
 #[test]

@@ -218,11 +218,17 @@ fn files_and_folders_take_each_others_place() {
     $ trunkline land -m Swap
     New files in this commit:
       src
+    Deleted files in this commit:
+      src/main.c
+      src/util/list.c
     Landed 2 commits as 2 to 3.
     $ elsewhere 'rm -r src docs; mkdir src; echo back > src/back; echo flat > docs'
     New files in this commit:
       docs
       src/back
+    Deleted files in this commit:
+      docs/guide/1
+      src
     $ trunkline pull
     At trunk 4; 4 files changed.
     $ grep -r . docs src
@@ -297,6 +303,8 @@ fn back_out_a_land() {
     $ elsewhere 'sed -i s/^2$/two/ src/util/list.c; rm docs/guide; echo bad > bad' 'A bad idea'
     New files in this commit:
       bad
+    Deleted files in this commit:
+      docs/guide
     $ elsewhere 'sed -i s/^19$/nineteen/ src/util/list.c'
     $ trunkline backout 2
     Error: 2 is not among the lands that this working copy holds, which end at 1

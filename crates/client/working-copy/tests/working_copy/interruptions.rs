@@ -138,15 +138,6 @@ fn a_resent_land_that_fails_its_conditions_is_not_sent_again_without_them() {
 }
 
 #[test]
-fn a_land_that_a_half_upgraded_cluster_cannot_judge_does_not_freeze_the_stack() {
-    let (sandbox, conditions) = relying_on_lib();
-    sandbox.trunk.history().is_half_upgraded = true;
-    sandbox.open().land_with(None, conditions).unwrap_err();
-    sandbox.write("app", "newer");
-    assert_eq!(sandbox.open().land(Some("More")).unwrap().seq, Seq(3));
-}
-
-#[test]
 fn a_commit_whose_id_landed_before_its_base_lands_only_under_a_new_id() {
     let (sandbox, _) = relying_on_lib();
     sandbox.trunk.land_texts(&[("app", Some("new"), None)]);

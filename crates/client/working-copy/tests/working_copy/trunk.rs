@@ -6,7 +6,7 @@ use std::sync::{Mutex, MutexGuard};
 use bytes::Bytes;
 use trunkline_model::{
     Change, ChangeId, Changes, ChangesetId, ContentId, FileChange, FileEntry, Header, Mode, Object,
-    RefName, RepoPath, Revision, Selection, Seq, Timestamp, VersionNumber, pack_content,
+    RefName, RepoPath, RetryId, Revision, Selection, Seq, Timestamp, VersionNumber, pack_content,
 };
 use trunkline_protocol::{
     Draft, Error, ErrorCode, Freshness, LandRequest, Manifest, NewChangeset, PackedObject,
@@ -29,8 +29,8 @@ pub struct History {
     pub calls_left: Option<usize>,
     /// This many more uploads expire before their land arrives.
     pub uploads_to_lose: usize,
-    /// Whether an old replica keeps the cluster from judging a land's conditions.
-    pub is_half_upgraded: bool,
+    /// The attempts to land that have been withdrawn.
+    withdrawn: Vec<Option<RetryId>>,
     /// Whether the replicas are still deriving the history of paths.
     pub lacks_path_history: bool,
     /// Whether a short wait for the trunk is in vain.
@@ -108,11 +108,6 @@ impl History {
         let changes = self.lands[..seq.0 as usize].iter().flat_map(|(_, changes)| changes.iter());
         let newest = BTreeMap::from_iter(changes.map(|change| (change.path.clone(), change.file)));
         newest.into_iter().filter_map(|(path, file)| Some((path, file?))).collect()
-    }
-
-    fn require_upgrade(&self) -> Result<()> {
-        let refusal = || Error::unavailable("this needs feature level 2").into();
-        (!self.is_half_upgraded).then_some(()).ok_or_else(refusal)
     }
 
     fn store(&mut self, object: &Object) {
@@ -269,16 +264,17 @@ impl WorkingCopyHost for MemoryTrunk {
 
     fn land(
         &self,
-        LandRequest { base, stack, objects, unchanged, .. }: LandRequest,
+        LandRequest { base, stack, objects, unchanged, retry_id, .. }: LandRequest,
     ) -> Result<Seq> {
         let mut history = self.call()?;
         if stack.is_empty() {
-            return Err(Error::invalid("the stack is empty").into());
-        }
-        if !unchanged.is_empty() {
-            history.require_upgrade()?;
+            history.withdrawn.push(retry_id);
+            return Ok(Seq::ZERO);
         }
         if history.find(&stack[0].change_id).is_none() {
+            if history.withdrawn.contains(&retry_id) {
+                return Err(Error::invalid("the land has been withdrawn").into());
+            }
             let ours = Selection::from_iter(
                 stack.iter().flat_map(|it| it.changes.iter()).map(|it| it.path.clone()),
             );

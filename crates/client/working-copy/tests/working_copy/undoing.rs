@@ -215,9 +215,11 @@ fn undo_refuses_a_land_and_local_commands_go_on_while_one_is_unanswered() {
     sandbox.commit("Offline");
     assert_eq!(sandbox.open().undo().unwrap().command, Command::Commit);
     assert!(matches!(sandbox.open().undo(), Err(Error::UndoOfLand(None))));
-    sandbox.open().amend(None, &Selection::everything()).unwrap();
+    let amend = || sandbox.open().amend(None, &Selection::everything()).map(drop);
+    assert!(matches!(amend(), Err(Error::LandMayArrive(_))));
 
     sandbox.trunk.history().calls_left = None;
+    amend().unwrap();
     assert_eq!(sandbox.open().land(None).unwrap().seq, Seq(5));
     assert_eq!(sandbox.trunk.texts_at(Seq(5)), sandbox.texts());
     assert!(!sandbox.trunk.texts_at(Seq(4))["list"].contains("offline"));
