@@ -32,6 +32,7 @@ from wc_lib import Copy, small_cluster
 
 CONFLICT = 3
 CONFLICT_LIST = re.compile(r"files have conflicts.*\n((?:  .*\n)+)")
+IGNORED_IN_THE_WAY = "ignored files are in the way"
 ASIDE = re.compile(r"~local\d*")
 # These commands may move and merge the user's lines, but unless they report a conflict, they take none off the disk.
 KEEPS_LINES = {"commit", "drop", "pull", "land", "resolve", "unshelve", "paths", "draft", "track"}
@@ -77,6 +78,7 @@ class Session:
         self.status: dict[str, Any] = self.copy.json("status")
         self.brought_back: set[bytes] = set()
         self.shelves: list[str] = []
+        self.in_the_way: list[str] = []  # The ignored files for which the last command was refused.
         self.killed_output = folder / "killed-output"
         self.moves: list[Move] = []
         self.undecided: dict[str, set[bytes]] = {}  # The landed marks that each conflict without markers puts at stake.
@@ -243,6 +245,11 @@ class Session:
         expect(done.code in (0, 1, 2, CONFLICT, 4) and "internal" not in done.said, f"command breaks: {words} {done.said}")
         after = self.disk()
         self.note_operations(before, after)
+        self.in_the_way = re.findall(r"^- (.*)", done.said, re.MULTILINE) if IGNORED_IN_THE_WAY in done.said else []
+        if self.in_the_way:
+            counted = {change["path"] for change in self.status["changes"] if change["kind"] != "deleted"}
+            wrong = [path for path in self.in_the_way if path not in before or path in counted or not self.has_rules]
+            expect(not wrong and (had_conflict or before == after), f"a refusal for ignored files is wrong: {words} {wrong}")
         if words[0] == "revert" and done.code == 0:
             reverted = "" if words[1] == "--all" else f"{words[1]}/"
             self.undecided = {path: lines for path, lines in self.undecided.items() if not f"{path}/".startswith(reverted)}
@@ -388,7 +395,11 @@ class Session:
         else:
             return self.visit(self.moments[-1])
         if not self.moments[-1].status["land_unsettled"]:
+            moment = self.moments[-1]
             self.command(*inverse)
+            # Going back may leave a file ignored that had counted, and `undo` takes over no ignored file.
+            if self.in_the_way and moment.command.startswith("undo --to"):
+                return self.visit(moment)
             self.expect_disk(before, f"the inverse gives other files: {words} {inverse}")
             self.counts["inverses"] += 1
 
