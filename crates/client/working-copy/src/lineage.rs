@@ -86,11 +86,6 @@ impl<'a> Lineage<'a> {
         Lineage { host: contents.host, contents, lands: CrossedLands::default(), listed: None }
     }
 
-    /// Announces files that will be followed one by one, so that a land is read once for all of them.
-    pub(crate) fn expect<'p>(&mut self, paths: impl Iterator<Item = &'p RepoPath>) {
-        self.lands.expect(paths);
-    }
-
     /// The file that `path` has after the lands of `range`, and then the local commits of `stack`.
     pub(crate) fn life_of(
         &mut self,

@@ -22,6 +22,8 @@ fn git_converts(sandbox: &Sandbox, path: &str) -> bool {
     let git = |arguments: &[&str]| {
         let mut git = Command::new("git");
         git.env("GIT_CONFIG_GLOBAL", "/dev/null").env("GIT_CONFIG_NOSYSTEM", "1");
+        // The working copy's own `.git` keeps Git out.
+        git.env("GIT_DIR", sandbox.path(".trunkline/repository")).env("GIT_WORK_TREE", ".");
         let output = git.args(arguments).current_dir(sandbox.root()).output().unwrap();
         assert!(output.status.success(), "{output:?}");
         output.stdout

@@ -86,6 +86,7 @@ impl Sandbox {
             for path in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
                 let name = path.strip_prefix(self.root()).unwrap().to_str().unwrap().to_owned();
                 match fs::read_to_string(&path) {
+                    Ok(_) if name == ".git" => {}
                     Ok(text) => drop(texts.insert(name, text)),
                     Err(_) => folders.extend((name != STATE_FOLDER).then_some(path)),
                 }
