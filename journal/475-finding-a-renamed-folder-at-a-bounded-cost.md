@@ -2,7 +2,11 @@
 
 ## What holds today
 
-A submit, a rebase and every read or list of drafts ask whether the trunk has renamed a folder to which a draft adds a file.
+The search is gone: [the server judges paths, and nothing else](526-the-server-judges-only-paths.md).
+
+## The design that was built
+
+A submit, a rebase and every read or list of drafts asked whether the trunk had renamed a folder to which a draft added a file.
 
 1. The path index gives the topmost folder above each new file that was touched since the base and is empty now. Nearly always there is none.
 2. The base's tree gives the files which that folder had, and the index gives the last land that touched each.

@@ -41,12 +41,13 @@ class Policies:
         return any(policy.get("queue") for policy in self.governing(paths).values())
 
     def checks(self, paths: set[str]) -> dict[str, list[str]]:
-        """Each required check, with its default guard."""
-        guards = defaultdict(list)
-        for folder, policy in self.governing(paths).items():
-            for name in policy.get("check", {}):
-                guards[name].extend([folder, *policy.get("inputs", [])])
-        return guards
+        """The full name of each required check, with its default guard."""
+        governing = self.governing(paths).items()
+        return {f"{folder}:{name}": [folder, *it.get("inputs", [])] for folder, it in governing for name in it.get("check", {})}
+
+    def defining(self, name: str) -> list[str]:
+        """The full names of the checks with this bare name."""
+        return [f"{folder}:{name}" for folder, policy in self.of.items() if name in policy.get("check", {})]
 
     def may_merge(self, path: str) -> bool:
         name = path.rpartition("/")[2]
@@ -73,6 +74,7 @@ class Run:
         self.requests: dict[str, list[dict]] = defaultdict(list)
         for request in event["requests"]:
             self.requests[request["action"]].append(request)
+        self.policies: dict[int, Policies] = {}
         self.saves = {save["body"]["message"]: save for save in self.requests["save"]}
         self.versions = {version["version"]: version for draft in self.drafts.values() for version in draft["versions"]}
 
@@ -80,7 +82,17 @@ class Run:
         return self.trunk[number - 1]["tree"] if number else {}
 
     def policies_at(self, number: int) -> Policies:
-        return Policies(self.trunk_at(number), self.texts)
+        if number not in self.policies:
+            self.policies[number] = Policies(self.trunk_at(number), self.texts)
+        return self.policies[number]
+
+    def checks_meant_by(self, result: dict) -> set[str]:
+        """A bare name stands for the only check that had it, at some number since the tested version's base."""
+        if ":" in result["name"]:
+            return {result["name"]}
+        version = self.versions[result["version"]]
+        numbers = range(0 if self.drafts[version["id"]].get("branch") else version["base"], len(self.trunk) + 1)
+        return {names[0] for number in numbers if len(names := self.policies_at(number).defining(result["name"])) == 1}
 
     def save_of(self, version: str) -> dict:
         """The request that saved the version, or the version of which it is a rebase."""

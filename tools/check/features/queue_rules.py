@@ -76,7 +76,8 @@ class QueueRun(Run):
         )
 
     def passes(self, id: str, check: str) -> list[dict]:
-        last = {event["at"]: event for event in self.events(id, "checked") if (event["name"], event["by"]) == (check, "ci")}
+        results = [event for event in self.events(id, "checked") if event["by"] == "ci" and check in self.checks_meant_by(event)]
+        last = {event["at"]: event for event in results}
         return [result for result in last.values() if result["passed"] and not self.is_void(result)]
 
     def holds_at(self, result: dict, head: int) -> bool:
@@ -85,7 +86,9 @@ class QueueRun(Run):
         while (parent := self.versions[stack[0]]["parent"]) and self.landed.get(self.versions[parent]["id"], head + 1) > head:
             stack.insert(0, parent)
         paths = {path for version in stack for path in self.save_of(version)["files"]}
-        guard = [*paths, *(result.get("guard") or self.policies_at(head).checks(paths)[result["name"]])]
+        defaults = self.policies_at(head).checks(paths)
+        default = [path for check in self.checks_meant_by(result) for path in defaults.get(check, [])]
+        guard = [*paths, *(result.get("guard") or default)]
         alone = reduce(self.with_edit, stack, self.lines(self.trunk_at(head)))
         return not differences(self.lines(self.event["tested"][result["link"]]), alone, guard)
 

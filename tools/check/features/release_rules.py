@@ -181,7 +181,8 @@ def drafts_have_their_approvals(run: ReleaseRun) -> Findings:
         id, files = land["change_id"], run.saves[land["message"]]["files"]
         authors = run.authors(id)
         approved = {vote["by"]: run.save_of(vote["version"])["files"] for vote in run.votes(id, "approve")}
-        results = [event["passed"] for event in run.events(id, "checked") if run.save_of(event["version"])["files"] == files]
+        results = [event for event in run.events(id, "checked") if run.save_of(event["version"])["files"] == files]
+        last = {check: event["passed"] for event in results for check in run.checks_meant_by(event)}
 
         def approvers(path: str) -> set[str]:
             return {who for who, seen in approved.items() if seen.keys() <= files.keys() and seen.get(path, 0) == files[path]}
@@ -192,7 +193,7 @@ def drafts_have_their_approvals(run: ReleaseRun) -> Findings:
             return (
                 bool(vouchers & releasers(policies))
                 and all(not names or names & approvers(path) - authors for path, names in owners.items())
-                and (not policies.checks(set(files)) or results[-1:] == [True])
+                and all(last.get(check) for check in policies.checks(set(files)))
             )
 
         requests = [request for request in run.requests["submit"] + run.requests["cancel-submit"] if request["name"] == id]

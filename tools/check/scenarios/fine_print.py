@@ -46,9 +46,12 @@ def follow_entries_that_are_ejected(actor: Actor) -> None:
     policy = f"queue = true\ndirect = ['admin']\n[check.test]\nby = '{runner}'\n"
     actor.put({"failed/POLICY": policy, "deadline/POLICY": policy + "deadline_seconds = 1\n"})
 
+    def report(id: str, folder: str, at: str, passed: bool) -> str:
+        return actor.post(id, "check", runner, name=f"{actor.folder}/{folder}:test", at=at, passed=passed)
+
     def tested_on_an_old_head(folder: str) -> tuple[str, str]:
         id, version = actor.propose({f"{folder}/{actor.mark()}": "text"}, author)
-        need(actor.post(id, "check", runner, name="test", at=version, passed=True) == "ok", "a result was refused")
+        need(report(id, folder, version, True) == "ok", "a result was refused")
         actor.put({f"{folder}/{actor.mark()}": "text"})
         return id, version
 
@@ -60,9 +63,9 @@ def follow_entries_that_are_ejected(actor: Actor) -> None:
         follower = actor.start("submit", version, "--follow", "--token", actor.rig.tokens[author])
         if cause == "failed":
             other = actor.propose({"failed/other": "text"}, author)[0]
-            answer = actor.post(other, "check", runner, name="test", at=candidate(id), passed=True)
+            answer = report(other, cause, candidate(id), True)
             actor.observe("P320", "the answer to a result on another draft's candidate", answer, "invalid")
-            actor.post(id, "check", runner, name="test", at=candidate(id), passed=False)
+            report(id, cause, candidate(id), False)
         try:
             follower.wait(60)
         except subprocess.TimeoutExpired:

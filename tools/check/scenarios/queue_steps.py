@@ -24,7 +24,7 @@ class Queue:
         return f'{settings}inputs = {json.dumps(inputs)}\ncheck.test.by = "{self.runner}"\n'
 
     def report(self, id: str, at: str, passed: bool = True, **guard: list[str]) -> str:
-        return self.actor.post(id, "check", self.runner, name="test", at=at, passed=passed, **guard)
+        return self.actor.post(id, "check", self.runner, name=f"{self.actor.folder}/app:test", at=at, passed=passed, **guard)
 
     def approved(self, files: dict) -> tuple[str, str]:
         id, version = self.actor.propose(files, self.author)

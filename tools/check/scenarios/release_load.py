@@ -111,7 +111,9 @@ class ReleaseLoad(Workload):
             for reviewer in self.rng.sample([*RELEASERS, *OWNERS, "eve"], self.rng.randrange(6)):
                 self.send("review", id, reviewer, version=version, vote=self.rng.choice(["approve"] * 8 + ["withdraw"]))
             if self.chance(0.7):
-                self.send("check", id, "ci", name="test", at=version, passed=self.chance(0.9))
+                passed = self.chance(0.9)
+                for name in "gov:test", "gone:test":
+                    self.send("check", id, "ci", name=name, at=version, passed=passed)
         if self.chance(0.2):
             elsewhere = {"branch": self.branches[0], "base": 0} if branch != self.branches[0] else {"base": 1}
             self.send("save", id, "eve", {"src/f0": self.new_lines(1)}, message=self.mark(), replaces=version, **elsewhere)

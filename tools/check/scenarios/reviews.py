@@ -16,7 +16,7 @@ def govern(it, files, has_check=False):
 
 def satisfy(it, id, version, olga, ci):
     it.approve(id, version, olga)
-    need(it.post(id, "check", ci, name="test", at=version, passed=True) == "ok", "a check's result was refused")
+    need(it.post(id, "check", ci, name=f"{it.folder}:test", at=version, passed=True) == "ok", "a check's result was refused")
 
 
 def rebase_again_and_again(it):
@@ -30,7 +30,7 @@ def rebase_again_and_again(it):
     if it.chance(0.5):
         version, evidence = (
             it.newest_version(id),
-            [("review", olga, {"vote": "approve"}), ("check", ci, {"name": "test", "passed": True})],
+            [("review", olga, {"vote": "approve"}), ("check", ci, {"name": f"{it.folder}:test", "passed": True})],
         )
         for action, who, body in it.rng.sample(evidence, 2):
             it.observe(
@@ -247,6 +247,7 @@ def strangers_fill_a_draft(it):
 def two_tokens_fill_the_room_for_policies(it):
     """Each policy gets a top folder of its own, because a top folder has a limit too."""
     *strangers, ada = map(it.person, ("mallory", "trudy", "ada"))
+    it.put({"POLICY": "# Only an administrator may add the first policy.\n"})
 
     def land(who, size):
         it.folder = it.mark()

@@ -161,7 +161,7 @@ def people_sign_in(actor: Actor) -> None:
         olga.do("review", approved, "--approve")
         olga.do("submit", waiting_id, "--wait")
     time.sleep(PERSON_SECONDS + 1)
-    actor.post(id, "check", name="test", at=version, passed=True)
+    actor.post(id, "check", name=f"{actor.folder}:test", at=version, passed=True)
     actor.eventually(
         "P275",
         lambda: actor.must(f"/v1/draft/{id}")["state"],
@@ -174,7 +174,7 @@ def people_sign_in(actor: Actor) -> None:
     actor.observe(
         "P275", "the error of a person whom the provider has disabled", olga.attempt("head")[1].get("error"), "unauthenticated"
     )
-    actor.post(late_id, "check", name="test", at=late_version, passed=True)
+    actor.post(late_id, "check", name=f"{actor.folder}:test", at=late_version, passed=True)
     late = f"/v1/draft/{late_id}"
     actor.eventually("P275", lambda: bool(actor.must(late).get("waiting")), False, "whether a disabled person's submit waits")
     draft = actor.must(late)

@@ -17,7 +17,7 @@ use crate::render::harmless;
 pub struct Args {
     /// The draft's id, or one of its versions such as `d7`
     id: String,
-    /// The check's name in the policy
+    /// The check's name, such as `test`. If several policies define that name, give the full name, such as `app:test`
     name: String,
     /// The revision that was tested, such as `d7`, `41+d7` or `c12`. `checkout --json` gives it as `revision`
     #[arg(long, value_name = "REV", value_parser = RevisionName::parse_fixed)]
@@ -35,7 +35,7 @@ pub struct Args {
     #[arg(long, value_name = "URL")]
     link: Option<String>,
     /// For the merge queue: a file or folder, from the root, on which the result depends; repeat it
-    /// for each [default: the folder and the `inputs` of each policy that requires the check]
+    /// for each [default: the folder and the `inputs` of the check's policy]
     #[arg(long, value_name = "PATH")]
     guard: Vec<String>,
 }

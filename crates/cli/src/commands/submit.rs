@@ -168,7 +168,6 @@ fn require_own_stack(context: &Context, named: &NamedDraft) -> Result<Option<Ver
             .hint(format!("run `trunkline draft save` first, or land the saved version with `trunkline submit {version}`")));
     }
     working_copy.refuse_if_saved_elsewhere()?;
-    working_copy.refuse_leaving_files_behind()?;
     let edit_count = working_copy.edits(&Selection::everything())?.len();
     if edit_count > 0 {
         context.ui.note(format_args!(

@@ -225,40 +225,19 @@ fn the_draft_runner_tests_candidates_and_skips_those_that_are_replaced() {
 }
 
 #[test]
-fn the_draft_runner_passes_no_draft_that_needs_its_check_for_another_project() {
+fn the_draft_runner_passes_only_the_check_of_its_own_project() {
     let cluster = Cluster::small();
     let others =
         [("billing/POLICY", POLICY_WITH_CHECK.1), ("web/POLICY", "check.web-test.by = 'ci'")];
     cluster.land("Start", &[POLICY_WITH_CHECK, others[0], others[1]]);
     cluster.run("branch create stable").ok();
     let admin = Person::admin(&cluster);
-    let lower = admin.save("other", &[("billing/src/a", "new")]);
+    admin.save("other", &[("billing/src/a", "new"), ("web/a", "new")]);
     admin.save("both", &[("app/a", "new"), ("billing/a", "new")]);
-    admin.save_on(&lower, "stacked", &[("app/a", "new")]);
-    admin.save("own", &[("app/a", "new"), ("docs/a", "new"), ("web/a", "new")]);
     admin.save_with("fix", &[("app/a", "new")], json!({"branch": "stable", "base": 0})).ok();
     let runner = start_draft_runner(&cluster, "true");
-    assert_eq!([runner.0.next_line(), runner.0.next_line()], ["d4 pass", "d5 pass"]);
-}
-
-#[test]
-fn odd_names_neither_stop_the_draft_runner_nor_hide_another_project_from_it() {
-    let cluster = Cluster::small();
-    let others = ["billing/POLICY", "-b/POLICY"].map(|path| (path, POLICY_WITH_CHECK.1));
-    cluster
-        .land("Start", &[POLICY_WITH_CHECK, others[0], others[1], ("docs/POLICY/a", "a folder")]);
-    let admin = Person::admin(&cluster);
-    let paths: [&[u8]; 6] =
-        [b"billing/caf\xe9", b"-b/a", b"caf\xe9/a", b"-p/a", b"docs/caf\xe9", b"web/a"];
-    for (number, path) in paths.into_iter().enumerate() {
-        let path = base64::Engine::encode(&base64::prelude::BASE64_STANDARD, path);
-        let changes =
-            json!([{"path": "app/a", "text": "new"}, {"path_base64": path, "text": "new"}]);
-        let body = json!({"base": 1, "message": "Odd", "changes": changes});
-        admin.send("PUT", &format!("/v1/draft/odd-{number}"), &body).ok();
-    }
-    let runner = start_draft_runner(&cluster, "true");
-    assert_eq!([(); 3].map(|()| runner.0.next_line()), ["d4 pass", "d5 pass", "d6 pass"]);
+    assert_eq!([runner.0.next_line(), runner.0.next_line()], ["d2 pass", "d3 pass"]);
+    assert_eq!(admin.own_needs("both"), ["check of billing/a from ci"]);
 }
 
 #[test]

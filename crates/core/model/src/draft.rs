@@ -239,7 +239,7 @@ pub struct Review {
 /// What a run of a check found.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, ToSchema, Encode, Decode)]
 pub struct CheckResult {
-    /// The check's name in the policy.
+    /// The check's name, such as `test`. It is the full name `app:test` if several policies define `test`.
     #[n(0)]
     pub name: String,
     /// The revision that was tested.
@@ -263,7 +263,7 @@ pub struct CheckResult {
 /// A run of a check that has no result yet. It only informs people, and changes nothing that a draft needs.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, ToSchema, Encode, Decode)]
 pub struct CheckRun {
-    /// The check's name in the policy.
+    /// The check's name, such as `test`. It is the full name `app:test` if several policies define `test`.
     #[n(0)]
     pub name: String,
     /// The revision that is being tested.
@@ -291,6 +291,11 @@ pub struct CheckReport {
     #[n(2)]
     #[schema(value_type = String)]
     pub version: VersionNumber,
+    /// The only check for which the result counts, such as `app:test`. If no policy defined the check,
+    /// this is the name as it was reported. A restore and feature level 6 leave it out.
+    #[n(3)]
+    #[serde(skip)]
+    pub full_name: Option<String>,
 }
 
 /// A remark on a draft, on one of its files or on one line. Its id is the number of its event.

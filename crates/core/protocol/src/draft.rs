@@ -247,7 +247,8 @@ impl Draft {
     }
 
     /// Whether a check's result holds for the newest version.
-    pub fn result_holds(&self, CheckReport { result, version, .. }: &CheckReport) -> bool {
+    pub fn result_holds(&self, report: &CheckReport) -> bool {
+        let CheckReport { result, version, full_name, .. } = report;
         if let Revision::Candidate(tested) = result.at {
             return self.queue.as_ref().is_none_or(|entry| entry.candidate == Some(tested));
         }
@@ -255,8 +256,15 @@ impl Draft {
         let has_same_files =
             |tested: &DraftVersion| tested.number == *version && tested.digest == newest.digest;
         // A result also lapses with the drafts beneath, which only the needs tell.
+        let is_this_check = |needed: &String| {
+            *needed == result.name
+                || match full_name {
+                    Some(full_name) => needed == full_name,
+                    None => needed.strip_suffix(&result.name).is_some_and(|it| it.ends_with(':')),
+                }
+        };
         let is_needed =
-            |need: &Need| need.id == self.id.as_str() && need.check.as_ref() == Some(&result.name);
+            |need: &Need| need.id == self.id.as_str() && need.check.iter().any(is_this_check);
         newest.is_rebase_of(*version)
             && self.versions.iter().any(has_same_files)
             && !(result.passed && self.needs.iter().any(is_needed))

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use trunkline_admission::Budget;
 use trunkline_model::{
-    Change, FileChange, FileEntry, MissingNodes, Page, RepoPath, Selection, Seq, TreeFetcher,
-    TreeId, TreeNode, TreeSource, View, resolve,
+    Change, FileEntry, MissingNodes, RepoPath, Seq, TreeFetcher, TreeId, TreeNode, TreeSource,
+    View, resolve,
 };
 use trunkline_protocol::{Error, NewChangeset, Result};
 use trunkline_state::{Misfit, Refusal, refusal_error};
@@ -15,8 +15,6 @@ use crate::Host;
 
 /// How many paths are looked up in a tree between two chances for other requests to run.
 const LOOKUPS_AT_ONCE: usize = 256;
-/// How many files of a tree are listed between two such chances.
-const FILES_AT_ONCE: usize = 2048;
 
 /// The tree with these changes made, oldest first.
 pub(crate) fn with_changes<'a>(tree: &View, changes: impl IntoIterator<Item = &'a Change>) -> View {
@@ -119,20 +117,6 @@ pub(crate) async fn find_all<Item: Sync, T: Send>(
         }
     }
     Ok(found)
-}
-
-/// The next selected files of a tree whose paths sort after `after`.
-pub(crate) async fn files_page(
-    host: &dyn Host,
-    budget: &Budget,
-    tree: &View,
-    selection: &Selection,
-    after: &RepoPath,
-) -> Result<Page<FileChange, RepoPath>> {
-    let empty = View::default();
-    let list =
-        |trees: &dyn TreeSource| tree.changes_since(trees, &empty, selection, after, FILES_AT_ONCE);
-    resolve(&HostTrees { host, budget }, list).await
 }
 
 struct HostTrees<'a> {

@@ -2,8 +2,6 @@
 //!
 //! A draft lands by its own submit, or by the submit of any draft above it. Both kinds count here.
 
-use std::collections::{BTreeSet, HashMap};
-
 use trunkline_admission::Budget;
 use trunkline_model::{ChangeId, RetryId};
 use trunkline_protocol::{Caller, Error, ErrorCode, Result};
@@ -24,24 +22,26 @@ pub(crate) async fn cancel_submit(
 ) -> Result<()> {
     let (own_id, own_context) = (id.clone(), context.clone());
     let find = move |host: &dyn Host, live: &dyn Tables| {
-        let draft = without_undone_authors(live, read_record(live, &own_id)?)?;
+        let draft = read_record(live, &own_id)?;
         let caller = own_context.caller();
         require_open(&draft, &read_existing_version(live, draft.newest())?, &host.info())?;
         let above = waiting_above(live, &own_context.budget, &own_id)?;
         if draft.waiting.is_none() && above.is_empty() {
             return Err(Error::invalid("no submit is waiting for this draft"));
-        } else if !may_cancel(caller, &draft) {
+        } else if !may_cancel(live, caller, &draft)? {
             return Err(Error::forbidden(
-                "only the submitter, an administrator or an author whose work is in the draft may cancel a submit",
+                "only the draft's first author, the submitter or an administrator may cancel a submit",
             ));
-        } else if !is_in_charge(caller, &draft)
-            && let Some(upper) = above.iter().find(|upper| !may_cancel(caller, upper))
-        {
-            return Err(Error::forbidden(format!(
-                "the submit of the draft {:?} would still land this draft; ask an author of either \
-                 to cancel it",
-                upper.id.as_str()
-            )));
+        }
+        let is_in_charge = is_in_charge(live, caller, &draft)?;
+        for upper in above.iter().filter(|_| !is_in_charge) {
+            if !may_cancel(live, caller, upper)? {
+                return Err(Error::forbidden(format!(
+                    "the submit of the draft {:?} would still land this draft; ask the first author \
+                     of either to cancel it",
+                    upper.id.as_str()
+                )));
+            }
         }
         Ok((draft, above))
     };
@@ -70,9 +70,10 @@ pub(crate) fn refuse_to_displace_submit(
     record: &DraftRecord,
 ) -> Result<()> {
     match &record.waiting {
-        Some(waiting) if !may_cancel(caller, &without_undone_authors(live, record.clone())?) => {
+        Some(waiting) if !may_cancel(live, caller, record)? => {
             let message = format!(
-                "a submit by {} waits for the draft {:?}; let it land, or ask an author to cancel it",
+                "a submit by {} waits for the draft {:?}; let it land, or ask the draft's first \
+                 author to cancel it",
                 waiting.actor.name,
                 record.id.as_str()
             );
@@ -89,7 +90,7 @@ pub(crate) fn refuse_to_end_submits(
     record: &DraftRecord,
 ) -> Result<()> {
     let caller = context.caller();
-    if is_in_charge(caller, &without_undone_authors(live, record.clone())?) {
+    if is_in_charge(live, caller, record)? {
         return Ok(());
     }
     let above = waiting_above(live, &context.budget, &record.id)?;
@@ -99,48 +100,18 @@ pub(crate) fn refuse_to_end_submits(
         .try_for_each(|draft| refuse_to_displace_submit(live, caller, draft))
 }
 
-/// Leaves out the authors all of whose saves were undone by a later save of an earlier version's files and message.
-///
-/// Anybody can save a version, so that must give no lasting say over the draft. Reviews still count every author.
-pub(crate) fn without_undone_authors(
+/// Anybody can save a version of a draft, or stack a draft on it. Neither takes it from its first author.
+pub(crate) fn is_in_charge(
     live: &dyn Tables,
-    mut record: DraftRecord,
-) -> Result<DraftRecord> {
-    if record.authors.len() == 1 {
-        return Ok(record);
-    }
-    // For each content: who first saved it, and whose work it holds.
-    let mut contents = HashMap::<_, (BTreeSet<String>, BTreeSet<String>)>::new();
-    let mut present = BTreeSet::new();
-    for number in &record.versions {
-        let version = read_existing_version(live, *number)?;
-        let savers = version.actor.names().filter(|_| version.rebase_of.is_none());
-        let savers = BTreeSet::from_iter(savers.cloned());
-        let content = (version.digest, RetryId::of(&version.message).0);
-        if let Some((_, authors)) = contents.get(&content) {
-            let undone = &present - authors;
-            present.clone_from(authors);
-            // Whoever undoes a save also disowns it in the versions that they have made on top of it.
-            for (_, authors) in contents.values_mut().filter(|(first, _)| *first == savers) {
-                authors.retain(|name| savers.contains(name) || !undone.contains(name));
-            }
-        } else {
-            present.extend(savers.iter().cloned());
-        }
-        present.extend(version.merged_authors.iter().flatten().cloned());
-        contents.entry(content).or_insert_with(|| (savers, present.clone()));
-    }
-    record.authors.retain(|name| present.contains(name));
-    Ok(record)
+    caller: &Caller,
+    record: &DraftRecord,
+) -> Result<bool> {
+    Ok(caller.grant.is_full_admin()
+        || record.is_owned_by(live, &caller.actor()).map_err(disk_error)?)
 }
 
-/// Anybody can stack a draft on another's, so that must not take the lower draft from its authors.
-pub(crate) fn is_in_charge(caller: &Caller, record: &DraftRecord) -> bool {
-    caller.grant.is_full_admin() || record.has_author(&caller.actor())
-}
-
-fn may_cancel(caller: &Caller, record: &DraftRecord) -> bool {
-    record.may_cancel_submit(&caller.actor(), caller.grant.is_full_admin())
+fn may_cancel(live: &dyn Tables, caller: &Caller, record: &DraftRecord) -> Result<bool> {
+    Ok(!record.has_submit_of_another(&caller.actor()) || is_in_charge(live, caller, record)?)
 }
 
 /// The drafts that have a waiting submit, and a version of the draft `id` beneath them.
@@ -150,7 +121,7 @@ fn waiting_above(live: &dyn Tables, budget: &Budget, id: &ChangeId) -> Result<Ve
         budget.check_cancelled()?;
         let record = read_record(live, upper)?;
         if ancestry(live, Some(record.newest()))?.iter().any(|version| version.draft == *id) {
-            above.push(without_undone_authors(live, record)?);
+            above.push(record);
         }
     }
     Ok(above)

@@ -239,12 +239,14 @@ mod tests {
         };
         let at = Revision::Draft(FIRST);
         let result = CheckResult { name: "test".into(), at, passed: true, link: None, guard: None };
+        let check =
+            DraftOperation::Check { version: FIRST, result, is_required: true, full_name: None };
         let mut tables = MemoryTables::default();
         let entries = [
             Command::RaiseFeatureLevel(FEATURE_LEVEL).encode(),
             save(None, [["kept", "old", "new"], ["merged", "old", "new"]]),
             entry("olga", approval),
-            entry("ci", DraftOperation::Check { version: FIRST, result, is_required: true }),
+            entry("ci", check),
             save(Some(FIRST), [["kept", "old", "new"], ["merged", "theirs", "both"]]),
         ];
         assert!(tables.apply(&entries).unwrap().iter().all(|reply| reply.is_ok()));

@@ -12,7 +12,6 @@ use trunkline_state::{
 };
 
 use crate::Host;
-use crate::moved_folders::stranded_files_need;
 use crate::read::names_with;
 use crate::readiness::stack_needs;
 use crate::records::{CHANGE_MEMORY_BYTES, ancestry, read_existing_version, read_record, state_of};
@@ -42,7 +41,7 @@ pub async fn list(
     query: DraftQuery,
 ) -> Result<DraftPage> {
     host.confirm().await?;
-    let (budget, tells_needs) = (context.budget.clone(), query.is_brief != Some(true));
+    let budget = context.budget.clone();
     let list = move |host: &dyn Host, live: &dyn Tables| {
         let (info, (_, policies)) = (host.info(), host.policies());
         let wanted = query.state.unwrap_or(DraftState::Open);
@@ -67,28 +66,14 @@ pub async fn list(
             if beneath.as_ref().is_some_and(|lower| newest < lower.versions[0]) {
                 break;
             }
-            drafts.extend(search.summary_if_wanted(&id, beneath.as_ref())?.map(|it| (newest, it)));
+            drafts.extend(search.summary_if_wanted(&id, beneath.as_ref())?);
             if drafts.len() == PAGE_DRAFTS_MAX || search.work >= work_max {
-                return Ok((drafts, Some(newest)));
+                return Ok(DraftPage { drafts, next: Some(newest) });
             }
         }
-        Ok((drafts, None))
+        Ok(DraftPage { drafts, next: None })
     };
-    let (found, next) = host.compute(&context.budget, list).await?;
-    let (mut page, mut work) = (DraftPage { drafts: Vec::new(), next }, 0);
-    let count = found.len();
-    for (newest, mut draft) in found {
-        if tells_needs && draft.state == DraftState::Open && draft.needs.is_empty() {
-            let need = stranded_files_need(host, context, &draft.newest.draft, &mut work).await;
-            draft.needs.extend(need.map(|need| need.kind));
-        }
-        page.drafts.push(draft);
-        if work >= PAGE_WORK_MAX && page.drafts.len() < count {
-            page.next = Some(newest);
-            break;
-        }
-    }
-    Ok(page)
+    host.compute(&context.budget, list).await
 }
 
 struct Search<'a> {
@@ -179,10 +164,14 @@ impl Search<'_> {
         self.work += self.policy_work(draft);
         let needs = draft.needs(self.policies, Exemptions::default(), false);
         summary.approvers = names_with(&draft.standings(self.policies), Standing::Counts);
-        let failed = draft.reviewed.record.checks.iter().filter(|report| !report.result.passed);
-        let failed = BTreeSet::from_iter(failed.map(|report| &report.result.name));
+        let reports = &draft.reviewed.record.checks;
+        let has_failed = |name: &&String| {
+            let check = self.policies.find_check(name).ok().flatten();
+            let mut failures = reports.iter().filter(|report| !report.result.passed);
+            check.is_some_and(|check| failures.any(|report| check.is_answered_by(report)))
+        };
         let needed = needs.iter().filter_map(|need| need.check.as_ref());
-        let failed = Vec::from_iter(needed.filter(|name| failed.contains(name)).cloned());
+        let failed = Vec::from_iter(needed.filter(has_failed).cloned());
         summary.failed_checks = Some(failed).filter(|names| !names.is_empty());
         let mut requested = draft.reviewed.record.requested_reviewers.iter();
         summary.awaits_reviewer = self.query.reviewer.as_ref().is_some_and(|name| {

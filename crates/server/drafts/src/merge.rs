@@ -22,7 +22,6 @@ use crate::Host;
 use crate::base_tree::{files_replaced, find_all, with_changes};
 use crate::contents::read_blobs;
 use crate::departures::Departures;
-use crate::moved_folders::refuse_stranded_files;
 use crate::records::CHANGE_MEMORY_BYTES;
 use crate::stack::LoadedVersion;
 
@@ -88,7 +87,6 @@ pub(crate) async fn merge_stack(
         changesets.push(draft.changeset(changes));
         lists.push(list);
     }
-    Box::pin(refuse_stranded_files(host, context, drafts)).await?;
     let Merger { objects, merged_paths, unapproved_paths, .. } = merger;
     let tree = merged_tree.unwrap_or_else(|| onto.clone());
     Ok(MergedStack { tree, changesets, lists, objects, merged_paths, unapproved_paths })

@@ -3,14 +3,12 @@
 use std::iter::successors;
 
 use trunkline_admission::Budget;
-use trunkline_model::{CheckResult, Guard, RepoPath, Selection, Seq, TreeSource, VersionNumber};
-use trunkline_policy::{DefaultGuards, Exemptions};
+use trunkline_model::{CheckResult, Guard, RepoPath, Selection, Seq, TreeSource};
 use trunkline_protocol::{Error, Result};
 use trunkline_state::{Tables, disk_error, files_beneath, last_write};
 
 use crate::base_tree::find_all;
-use crate::records::{ancestry, read_changes};
-use crate::reviewed::touched_file;
+use crate::records::read_changes;
 use crate::{Host, LayerParts};
 
 /// Refuses a path that is [not literal](RepoPath::check_literal), unless a file or folder has that very
@@ -57,28 +55,27 @@ async fn absent_paths(
     Ok(find_all(host, budget, &paths, if_absent).await?.into_iter().flatten().collect())
 }
 
-/// The nearest folder above one of a policy's `inputs`, if that input names nothing at the head or among
-/// the `written` paths. A misspelt name cannot be told from a file that is yet to come, so any name in that
-/// folder may be the one that is meant.
+/// How many files the head has at or beneath a path other than the root.
+pub(crate) fn file_count(live: &dyn Tables, path: &RepoPath) -> Result<u64> {
+    let is_file = last_write(live, path).map_err(disk_error)?.is_some();
+    Ok(files_beneath(live, path).map_err(disk_error)? + u64::from(is_file))
+}
+
+/// The nearest folder above an [unchecked input](trunkline_policy::Check::unchecked_inputs), if that input
+/// names nothing at the head or among the `written` paths. It may be misspelt, so any name in that folder
+/// may be the one that is meant.
 pub(crate) fn folder_for_absent_input(
     live: &dyn Tables,
     input: &RepoPath,
     written: &Selection,
 ) -> Result<Option<RepoPath>> {
-    if input.is_root() || written.overlaps(input) {
-        return Ok(None);
-    }
-    let exists = |path: &RepoPath| -> Result<bool> {
-        Ok(files_beneath(live, path).map_err(disk_error)? > 0
-            || last_write(live, path).map_err(disk_error)?.is_some())
-    };
-    if exists(input)? {
+    if input.is_root() || written.overlaps(input) || file_count(live, input)? > 0 {
         return Ok(None);
     }
     let mut nearest = RepoPath::root();
     for folder in input.folders_above() {
         let folder = RepoPath::new(folder)?;
-        if !exists(&folder)? {
+        if file_count(live, &folder)? == 0 {
             break;
         }
         nearest = folder;
@@ -86,12 +83,11 @@ pub(crate) fn folder_for_absent_input(
     Ok(Some(nearest))
 }
 
-/// Adds the policies' default guard to that of a passed result, if one of its paths names nothing in the
+/// Adds the check's default guard to that of a passed result, if one of its paths names nothing in the
 /// tested tree. That path may be mistyped, and a mistake must not make the guard weaker than none.
 pub(crate) async fn widen_doubtful_guard(
     host: &dyn Host,
     budget: &Budget,
-    version: VersionNumber,
     result: &mut CheckResult,
 ) -> Result<()> {
     let (true, Some(guard), Some(layer)) = (result.passed, &result.guard, result.at.layer()) else {
@@ -119,19 +115,16 @@ pub(crate) async fn widen_doubtful_guard(
         if absent.is_empty() {
             return Ok((absent, Vec::new()));
         }
-        let (mut defaults, (_, policies)) = (DefaultGuards::new(), host.policies());
-        for own in ancestry(live, Some(version))? {
-            let changes = read_changes(live, &own_budget, &own)?;
-            let files = Vec::from_iter(changes.iter().map(|edit| touched_file(&edit.change)));
-            policies.govern(&files, Exemptions::default()).add_default_guards(&mut defaults);
+        let (_, policies) = host.policies();
+        // A policy may come to define a check that none defines yet.
+        let Ok(Some(check)) = policies.find_check(&name) else {
+            return Ok((absent, vec![RepoPath::root()]));
+        };
+        let mut added = Vec::from_iter(check.default_guard().cloned());
+        for input in check.unchecked_inputs() {
+            added.extend(folder_for_absent_input(live, input, &Selection::from(Vec::new()))?);
         }
-        defaults.retain(|(check, _), _| *check == name);
-        let (mut added, nothing) = (Vec::new(), Selection::from(Vec::new()));
-        for input in defaults.into_values().flatten() {
-            added.push(folder_for_absent_input(live, &input, &nothing)?.unwrap_or(input));
-        }
-        // Any policy may come to require a check that none requires yet.
-        Ok((absent, if added.is_empty() { vec![RepoPath::root()] } else { added }))
+        Ok((absent, added))
     };
     let (absent, added) = host.compute(budget, paths_to_add).await?;
     refuse_patterns(host, budget, base, &absent, "the guard would cover nothing").await?;

@@ -6,7 +6,7 @@
 //!
 //! A submit under a merge queue must also [prove](Terms::prove) that its very tree was tested.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -17,15 +17,15 @@ use trunkline_model::{
 };
 use trunkline_policy::{
     DraftReview, Evidence, Exemptions, InvalidPolicy, NEEDS_MAX, POLICY_BYTES_MAX, Policies,
-    Policy, TouchedFile, Writer, policy_folder,
+    Policy, PolicySource, TouchedFile, Writer, policy_folder,
 };
 use trunkline_protocol::{
     Caller, Error, ErrorCode, LandRequest, Need, NewChangeset, PackedObject, Result,
 };
 use trunkline_repo::RequestContext;
 use trunkline_state::{
-    Command, DraftRecord, EntryHeader, PolicyEdit, Proposal, Tables, disk_error, find_change,
-    refusal_error,
+    CHECKED_INPUTS_FEATURE_LEVEL, Command, DraftRecord, EntryHeader, PolicyEdit, Proposal, Tables,
+    disk_error, find_change, refusal_error,
 };
 
 use crate::blocks::{follow_renamed_blockers, unknown_blockers};
@@ -166,15 +166,7 @@ impl PolicyGate {
         if policy_files(&request.stack).next().is_some()
             || policy_mistakes::lookalikes(&request.stack).next().is_some()
         {
-            match Box::pin(read_edits(
-                host,
-                context,
-                request.base,
-                &request.stack,
-                &request.objects,
-            ))
-            .await
-            {
+            match Box::pin(read_landing_edits(host, context, request)).await {
                 Ok(edits) => gate.edits = edits,
                 // The land may be a retry from before the cluster knew of policies.
                 Err(_) if Box::pin(gate.has_landed_id(host, &context.budget)).await? => {}
@@ -313,6 +305,8 @@ impl PolicyGate {
         }
         let gate = self.clone();
         let judge = move |_: &dyn Host, live: &dyn Tables| {
+            // Later lands beneath a check can then be judged without a hop to this thread.
+            policies.index_checks();
             let mut drafts =
                 if reads_drafts { gate.read_drafts(live)? } else { DraftsOfLand::new() };
             let drafts_revision = (!drafts.is_empty())
@@ -376,7 +370,7 @@ impl PolicyGate {
     }
 
     fn check_needs(&self, policies: &Policies, drafts: &DraftsOfLand) -> Result<()> {
-        if policies.is_empty() {
+        if policies.is_empty() && self.edits.is_empty() {
             return Ok(());
         } else if self.queue_terms(policies) != self.proved {
             let message = "the queue's policies have changed meanwhile; submit again";
@@ -399,7 +393,10 @@ impl PolicyGate {
                 }
             };
             let needs = policies.govern(subject.files(), exemptions).needs(subject.id(), evidence);
-            needs.into_iter().chain(self.release_need(policies, subject))
+            needs.into_iter().chain(match self.branch {
+                Some(_) => self.release_need(policies, subject),
+                None => policies.first_policy_need(subject.id(), subject.files(), exemptions),
+            })
         });
         let needs = Vec::from_iter(needs.take(NEEDS_MAX));
         if needs.is_empty() {
@@ -411,7 +408,6 @@ impl PolicyGate {
     }
 
     fn release_need(&self, policies: &Policies, subject: &Subject) -> Option<Need> {
-        self.branch?;
         match subject {
             Subject::Direct { .. }
                 if self.is_admin || policies.is_release_owner(&self.lander.name) =>
@@ -430,7 +426,8 @@ impl PolicyGate {
         }
         let (mut after, mut root) = (policies.clone(), policies.root());
         for ParsedEdit { edit, policy, .. } in &self.edits {
-            after.set_by(edit.writer.clone(), &edit.folder, edit.text.as_deref(), edit.is_imported);
+            let source = PolicySource { writer: edit.writer.clone(), ..PolicySource::default() };
+            after.set_from(source, &edit.folder, edit.text.as_deref());
             root = if edit.folder.is_root() { policy.as_ref() } else { root };
         }
         for ParsedEdit { edit, policy, .. } in self.edits.iter().filter(|it| !it.edit.is_imported) {
@@ -520,6 +517,27 @@ fn policy_files(
     })
 }
 
+/// Like [`read_edits`], and also makes sure that the inputs of the new policies exist.
+async fn read_landing_edits(
+    host: &dyn Host,
+    context: &RequestContext,
+    LandRequest { base, stack, objects, .. }: &LandRequest,
+) -> Result<Vec<ParsedEdit>> {
+    let mut edits = read_edits(host, context, *base, stack, objects).await?;
+    let can_record = host.info().feature_level >= CHECKED_INPUTS_FEATURE_LEVEL;
+    let (mut inputs, mut folders) = (Vec::new(), HashSet::new());
+    // Only the stack's last edit of a policy comes to govern anything.
+    for ParsedEdit { edit, policy, .. } in edits.iter_mut().rev() {
+        let own = policy.as_ref().map_or(&[][..], Policy::inputs);
+        if folders.insert(edit.folder.clone()) && !edit.is_imported && !own.is_empty() {
+            inputs.extend(own.iter().map(|input| (edit.folder.clone(), input.clone())));
+            edit.has_checked_inputs = can_record.then_some(true);
+        }
+    }
+    policy_mistakes::refuse_absent_inputs(host, context, stack, inputs).await?;
+    Ok(edits)
+}
+
 /// Reads and parses the `POLICY` files of a stack, and refuses a malformed one.
 ///
 /// In imported history the name may mean anything, so there a malformed file is an ordinary file.
@@ -583,7 +601,13 @@ pub(crate) async fn read_edits(
         let (text, policy) = if is_imported { parsed.ok().flatten() } else { parsed? }.unzip();
         Ok(ParsedEdit {
             changeset,
-            edit: PolicyEdit { folder, text, is_imported, writer: writer.clone() },
+            edit: PolicyEdit {
+                folder,
+                text,
+                is_imported,
+                writer: writer.clone(),
+                has_checked_inputs: None,
+            },
             policy,
         })
     };

@@ -1,14 +1,15 @@
 //! Refuses a policy that would silently guard less than its author means.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use trunkline_model::{FileEntry, Mode, RepoPath, Seq};
 use trunkline_policy::{POLICY_BYTES_MAX, Policy, is_misnamed_policy, simplified_name};
 use trunkline_protocol::{Error, NewChangeset, PackedObject, Result};
 use trunkline_repo::RequestContext;
-use trunkline_state::Tables;
+use trunkline_state::{Tables, disk_error, last_write};
 
 use crate::contents::read_blobs;
+use crate::named_paths::file_count;
 use crate::{Host, refuse_patterns};
 
 /// How many files with a name like `POLICY` are read for one stack.
@@ -71,6 +72,52 @@ pub(crate) async fn refuse_patterns_as_inputs(
     let separator = if folder.is_root() { "" } else { "/" };
     let problem = format!("one of the `inputs` of {folder}{separator}POLICY would guard nothing");
     refuse_patterns(host, &context.budget, base, &others, &problem).await
+}
+
+/// Refuses a stack if one of these inputs, each with its policy's folder, names nothing once the stack has landed.
+pub(crate) async fn refuse_absent_inputs(
+    host: &dyn Host,
+    context: &RequestContext,
+    stack: &[NewChangeset],
+    inputs: Vec<(RepoPath, RepoPath)>,
+) -> Result<()> {
+    if inputs.is_empty() {
+        return Ok(());
+    }
+    // The input may have landed a moment ago, through another replica.
+    host.confirm().await?;
+    let changes = stack.iter().flat_map(|changeset| changeset.changes.iter());
+    let is_written = BTreeMap::from_iter(changes.map(|it| (it.path.clone(), it.file.is_some())));
+    let check = move |_: &dyn Host, live: &dyn Tables| {
+        let mut seen = HashSet::new();
+        for (folder, input) in inputs.iter().filter(|(_, input)| seen.insert(input)) {
+            if !input.is_root() && !will_exist(live, &is_written, input)? {
+                let separator = if folder.is_root() { "" } else { "/" };
+                return Err(Error::invalid(format!(
+                    "the policy {folder}{separator}POLICY has the input {input:?}, but no file or \
+                     folder has that path; correct or remove the input, or land its files first"
+                )));
+            }
+        }
+        Ok(())
+    };
+    host.compute(&context.budget, check).await
+}
+
+/// `is_written` has each path that a stack changes, and whether a file is there in the end.
+fn will_exist(
+    live: &dyn Tables,
+    is_written: &BTreeMap<RepoPath, bool>,
+    path: &RepoPath,
+) -> Result<bool> {
+    let mut deleted = 0;
+    for (changed, is_written) in is_written.range(path..).take_while(|(it, _)| path.covers(it)) {
+        if *is_written {
+            return Ok(true);
+        }
+        deleted += u64::from(last_write(live, changed).map_err(disk_error)?.is_some());
+    }
+    Ok(file_count(live, path)? > deleted)
 }
 
 /// Refuses a policy that names no token `Pat`, while there is a token `pat`.

@@ -15,7 +15,6 @@ use trunkline_state::{
 };
 
 use crate::Host;
-use crate::moved_folders::stranded_files_need;
 use crate::queue::entry_status;
 use crate::readiness::stack_needs;
 use crate::records::{READ_WAIT_MAX, read_existing_version, read_record, state_of};
@@ -84,11 +83,7 @@ pub(crate) async fn as_known(
             approvals_without_ownership: names_with(&standings, Standing::NotAnOwner),
         })
     };
-    let mut draft = host.compute(&context.budget, read).await?;
-    if draft.state == DraftState::Open && draft.needs.is_empty() {
-        draft.needs.extend(stranded_files_need(host, context, &draft.id, &mut 0).await);
-    }
-    Ok(draft)
+    host.compute(&context.budget, read).await
 }
 
 /// The runs on this version or this candidate that have started, and have had no result since.

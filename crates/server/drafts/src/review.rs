@@ -1,25 +1,22 @@
-//! Requests for a review, votes, comments, reports of checks, and giving a draft up.
+//! Requests for a review, votes, comments, and giving a draft up.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use trunkline_model::{
-    ChangeId, CheckResult, CheckRun, Comment, DraftEventKind, EventNumber, RetryId, Revision,
-    VersionNumber, Vote,
+    ChangeId, Comment, DraftEventKind, EventNumber, RetryId, VersionNumber, Vote,
 };
 use trunkline_policy::{Exemptions, Policies, simplified_name};
 use trunkline_protocol::{Caller, Error, ErrorCode, NewReview, Result};
 use trunkline_repo::RequestContext;
 use trunkline_state::{
-    DraftOperation, DraftRecord, Refusal, StateInfo, Tables, Tip, disk_error, read_candidate,
-    read_draft_event, refusal_error,
+    DraftOperation, DraftRecord, Refusal, Tables, disk_error, read_draft_event, refusal_error,
 };
 
 use crate::Host;
-use crate::cancel::{is_in_charge, without_undone_authors};
+use crate::cancel::is_in_charge;
 use crate::conditions::is_one_line;
-use crate::named_paths::widen_doubtful_guard;
-use crate::records::{ancestry, read_record, record, require_open};
+use crate::records::{read_record, record, require_open};
 use crate::reviewed::ReviewedVersion;
 use crate::stack::LoadedVersion;
 
@@ -29,11 +26,10 @@ const COMMENT_BYTES_MAX: usize = 64 << 10;
 const REVIEW_ITEMS_MAX: usize = 200;
 /// How many people one draft may wait for.
 const REVIEWERS_MAX: usize = 32;
-const NAME_BYTES_MAX: usize = 513;
-const LINK_BYTES_MAX: usize = 2048;
+pub(crate) const NAME_BYTES_MAX: usize = 513;
 
 /// Reads an open draft, and records the operation that `decide` makes of it.
-async fn update(
+pub(crate) async fn update(
     host: &dyn Host,
     context: &RequestContext,
     id: &ChangeId,
@@ -165,7 +161,7 @@ fn check_comment(Comment { text, path, line, old_side, thread }: &Comment) -> Re
 
 /// The version must exist now. Otherwise a late copy of the command could approve a version that
 /// was saved after it.
-fn own_version(record: &DraftRecord, number: VersionNumber) -> Result<VersionNumber> {
+pub(crate) fn own_version(record: &DraftRecord, number: VersionNumber) -> Result<VersionNumber> {
     if record.versions.contains(&number) {
         return Ok(number);
     }
@@ -186,143 +182,20 @@ fn check_thread(live: &dyn Tables, record: &DraftRecord, thread: EventNumber) ->
     Err(Error::invalid(format!("the draft has no thread {thread}; name a thread's first comment")))
 }
 
-fn tested_version(live: &dyn Tables, record: &DraftRecord, at: Revision) -> Result<VersionNumber> {
-    let Revision::Candidate(number) = at else {
-        return own_version(record, at.version().unwrap_or_default());
-    };
-    let candidate = read_candidate(live, number).map_err(disk_error)?;
-    let own = candidate.map(|candidate| candidate.top).filter(|top| record.versions.contains(top));
-    own.ok_or_else(|| {
-        Error::invalid(format!(
-            "{number} is not a candidate of the draft {:?}; report on the draft that the `run` event names",
-            record.id.as_str()
-        ))
-    })
-}
-
-pub(crate) async fn check(
-    host: &dyn Host,
-    context: &RequestContext,
-    id: &ChangeId,
-    retry_id: RetryId,
-    mut result: CheckResult,
-) -> Result<()> {
-    if result.guard.is_some() && result.at.layer().is_some() {
-        let (id, at) = (id.clone(), result.at);
-        let find_version = move |host: &dyn Host, live: &dyn Tables| {
-            let record = read_record(live, &id)?;
-            check_tested_number(live, &host.info(), &record, at)?;
-            tested_version(live, &record, at)
-        };
-        let version = host.compute(&context.budget, find_version).await?;
-        Box::pin(widen_doubtful_guard(host, &context.budget, version, &mut result)).await?;
-    }
-    let run = CheckRun { name: result.name.clone(), at: result.at, link: result.link.clone() };
-    let operation = |version, is_required| DraftOperation::Check { version, result, is_required };
-    report(host, context, id, retry_id, run, operation).await
-}
-
-pub(crate) async fn start_check(
-    host: &dyn Host,
-    context: &RequestContext,
-    id: &ChangeId,
-    retry_id: RetryId,
-    run: CheckRun,
-) -> Result<()> {
-    let started = run.clone();
-    let operation =
-        |version, is_required| DraftOperation::StartCheck { version, run: started, is_required };
-    report(host, context, id, retry_id, run, operation).await
-}
-
-/// `operation` gets the tested version, and whether the policy requires this check from this caller.
-async fn report(
-    host: &dyn Host,
-    context: &RequestContext,
-    id: &ChangeId,
-    retry_id: RetryId,
-    run: CheckRun,
-    operation: impl FnOnce(VersionNumber, bool) -> DraftOperation + Send + 'static,
-) -> Result<()> {
-    let CheckRun { name, at, link } = &run;
-    if !is_one_line(name, NAME_BYTES_MAX) {
-        return Err(Error::invalid(format!(
-            "a check's name must be one line of 1 to {NAME_BYTES_MAX} bytes"
-        )));
-    }
-    // The web view shows the link, so it must not be able to run a script.
-    let is_web_link = |link: &String| {
-        is_one_line(link, LINK_BYTES_MAX)
-            && ["http://", "https://"].iter().any(|it| link.starts_with(it))
-    };
-    if !link.as_ref().is_none_or(is_web_link) {
-        return Err(Error::invalid("a `link` must be an http or https URL of up to 2,048 bytes"));
-    }
-    let at = *at;
-    if at.version().is_none() && !matches!(at, Revision::Candidate(_)) {
-        return Err(Error::invalid(
-            "a check must name a version of the draft, such as `d7` or `41+d7`, or its candidate",
-        ));
-    }
-    let (info, budget) = (host.info(), context.budget.clone());
-    update(host, context, id, retry_id, move |live, caller, draft, policies| {
-        check_tested_number(live, &info, &draft.record, at)?;
-        let (version, reporter) = (tested_version(live, &draft.record, at)?, caller.actor().name);
-        // The top draft takes the results on a candidate for every check of its stack.
-        // Its entry may be outside the queue, so the stack is that of the tested version.
-        let mut lower = Vec::new();
-        for part in ancestry(live, matches!(at, Revision::Candidate(_)).then_some(version))? {
-            if part.draft != draft.record.id && read_record(live, &part.draft)?.landed_as.is_none() {
-                lower.push(LoadedVersion::newest(live, &budget, &part.draft)?);
-            }
-        }
-        let files = lower.iter().map(|lower| &lower.reviewed.files).chain([&draft.files]);
-        let required = files.flat_map(|files| policies.govern(files, Exemptions::default()).checks());
-        let reporters = required.filter(|(name, _)| *name == run.name).map(|(_, by)| by);
-        let mut reporters = Vec::from_iter(reporters);
-        reporters.dedup();
-        let is_required = reporters.iter().any(|by| policies.includes(by, &reporter));
-        if !is_required && !reporters.is_empty() {
-            return Err(Error::forbidden(format!(
-                "the policy lets only {} report the check `{}`, and this token's name is {reporter}",
-                reporters.join(" and "),
-                run.name
-            )));
-        }
-        Ok(operation(version, is_required))
-    })
-    .await
-}
-
-fn check_tested_number(
-    live: &dyn Tables,
-    info: &StateInfo,
-    draft: &DraftRecord,
-    at: Revision,
-) -> Result<()> {
-    let Some(seq) = at.stated_seq() else { return Ok(()) };
-    let problem = if seq.branch() != draft.branch {
-        "is not on the branch or the trunk that the draft is for"
-    } else if Tip::above(live, info, seq).map_err(disk_error)?.is_err() {
-        "does not exist yet"
-    } else {
-        return Ok(());
-    };
-    Err(Error::invalid(format!("the revision {at} {problem}; name the one that was tested")))
-}
-
 pub(crate) async fn abandon(
     host: &dyn Host,
     context: &RequestContext,
     id: &ChangeId,
     retry_id: RetryId,
 ) -> Result<()> {
-    let own_id = id.clone();
-    let read = move |_: &dyn Host, live: &dyn Tables| {
-        without_undone_authors(live, read_record(live, &own_id)?)
+    let (own_id, own_context) = (id.clone(), context.clone());
+    let may_abandon = move |_: &dyn Host, live: &dyn Tables| {
+        is_in_charge(live, own_context.caller(), &read_record(live, &own_id)?)
     };
-    if !is_in_charge(context.caller(), &host.compute(&context.budget, read).await?) {
-        return Err(Error::forbidden("only an author or an administrator may abandon a draft"));
+    if !host.compute(&context.budget, may_abandon).await? {
+        return Err(Error::forbidden(
+            "only the draft's first author or an administrator may abandon it",
+        ));
     }
     record(host, context, id, retry_id, DraftOperation::Abandon)
         .await?

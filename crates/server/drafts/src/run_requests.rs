@@ -1,9 +1,7 @@
 //! Asks CI for the runs that a draft has come to need since it was saved.
 
-use std::collections::BTreeMap;
-
-use trunkline_model::{RetryId, codec};
-use trunkline_policy::{Exemptions, TouchedFile};
+use trunkline_model::{CheckReport, RetryId, codec};
+use trunkline_policy::Policies;
 use trunkline_protocol::{Need, Result};
 use trunkline_repo::RequestContext;
 use trunkline_state::{DraftOperation, Reporters};
@@ -12,24 +10,27 @@ use crate::Host;
 use crate::records::record;
 use crate::stack::Stack;
 
-/// Who may report these checks of the files now. The result is `None` if no check is named.
+/// Who may report the checks with these names now. The result is `None` if no check is named.
 pub(crate) fn reporters(
-    host: &dyn Host,
-    files: &[TouchedFile],
+    policies: &Policies,
     names: &[String],
+    results: &[CheckReport],
 ) -> Option<Reporters> {
-    if names.is_empty() {
-        return None;
-    }
-    let (_, policies) = host.policies();
-    let mut digests = BTreeMap::new();
-    for (name, by) in policies.govern(files, Exemptions::default()).checks() {
-        if names.iter().any(|wanted| wanted == name) {
-            let digest = digests.entry(name.to_owned()).or_insert_with(|| RetryId::of(name));
-            *digest = digest.step(codec::encode(&policies.names_in(by)));
-        }
-    }
-    Some(digests)
+    let digest_of = |name: &String| {
+        let check = policies.find_check(name).ok()??;
+        let digest = RetryId::of(name).step(codec::encode(&policies.names_in(check.by())));
+        // If the name meant something else when the runner answered, the runner must be asked again.
+        let is_astray = |report: &CheckReport| {
+            report.result.name == *name
+                && check.may_be_reported_by(&report.actor.name)
+                && !check.is_answered_by(report)
+        };
+        Some((
+            name.clone(),
+            if results.iter().any(is_astray) { digest.step("again") } else { digest },
+        ))
+    };
+    (!names.is_empty()).then(|| names.iter().filter_map(digest_of).collect())
 }
 
 /// Asks for each needed check that the policy has gained, or has given to another reporter.
@@ -47,7 +48,8 @@ pub(crate) async fn request_checks(
             continue;
         }
         let (own_draft, needed) = (reviewed.clone(), names.clone());
-        let find = move |host: &dyn Host| reporters(host, &own_draft.files, &needed);
+        let find =
+            move |host: &dyn Host| reporters(&host.policies().1, &needed, &own_draft.record.checks);
         let reporters = host.compute(&context.budget, move |host, _| Ok(find(host))).await?;
         names.retain(|name| !draft.has_requested(name, reporters.as_ref()));
         if !names.is_empty() {

@@ -7,7 +7,7 @@ use trunkline_model::{
     Actor, Change, ChangeId, ChangesetId, DraftChange, DraftState, DraftVersion, FileEntry,
     LandCost, RetryId, Revision, Seq, VersionNumber, codec,
 };
-use trunkline_policy::Exemptions;
+use trunkline_policy::{Check, Exemptions};
 use trunkline_protocol::{Caller, Error, ErrorCode, NewChangeset, Result, SaveRequest};
 use trunkline_repo::RequestContext;
 use trunkline_state::{
@@ -298,7 +298,7 @@ impl Replaces {
     }
 }
 
-/// Saving makes the caller an author, who can end the draft. So a token that is limited to some paths
+/// Saving replaces the draft's files. So a token that is limited to some paths
 /// may take over only a draft that it could have saved itself.
 fn check_takeover(caller: &Caller, newest: &LoadedVersion) -> Result<()> {
     let draft = &newest.reviewed;
@@ -520,19 +520,15 @@ impl Unsaved<'_> {
                 drop_lapsed_results(live, &mut record, &version)?;
                 results = record.checks;
             }
-            let has_passed = |(name, by): &(&str, &str)| {
-                let mut passed =
-                    results.iter().filter(|it| it.result.passed && it.result.name == *name);
-                passed.any(|it| policies.includes(by, &it.actor.name))
+            let has_passed = |check: &Check<'_>| {
+                results.iter().any(|report| report.result.passed && check.is_answered_by(report))
             };
-            let checks = policies.govern(&files, Exemptions::default()).checks();
+            let checks = policies.govern(&files, Exemptions::default()).checks().into_iter();
             // The queue has tested the merged files on a candidate.
-            let checks = checks
-                .iter()
-                .filter(|check| for_submit.is_none() && !has_passed(check))
-                .take(REQUESTED_CHECKS_MAX);
-            let checks = Vec::from_iter(checks.map(|(name, _)| name.to_string()));
-            let reporters = reporters(host, &files, &checks);
+            let checks = checks.filter(|check| for_submit.is_none() && !has_passed(check));
+            let checks = checks.take(REQUESTED_CHECKS_MAX).map(|check| check.name().into_owned());
+            let checks = Vec::from_iter(checks);
+            let reporters = reporters(&policies, &checks, &results);
             let mut new =
                 NewVersion::new(previous.map(|it| it.version.number), version, &changes, checks);
             new.for_submit = for_submit;

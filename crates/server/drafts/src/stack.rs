@@ -116,7 +116,10 @@ impl LoadedVersion {
             &draft.record.id,
             Evidence::Draft(DraftReview { is_tested_by_queue, ..draft.review() }),
         );
-        needs.extend(draft.release_need(policies));
+        needs.extend(match draft.record.branch {
+            Some(_) => draft.release_need(policies),
+            None => policies.first_policy_need(&draft.record.id, &draft.files, exemptions),
+        });
         needs
     }
 }

@@ -15,7 +15,6 @@ use crate::Host;
 use crate::cancel::refuse_to_displace_submit;
 use crate::conditions::validate_conditions;
 use crate::lineage::is_clean_rebase;
-use crate::moved_folders::refuse_stranded_files;
 use crate::policy_gate::{attempt_of, refuse_for_good};
 use crate::queue::{Admission, QueuedStack};
 use crate::readiness::{Route, lasting_refusal, load_stack};
@@ -294,12 +293,6 @@ pub(crate) async fn attempt(
                 .map_or(planned, |seq| Ok(Plan::Report(Attempt::Landed(seq))))
         };
         let plan = host.compute(&context.budget, plan).await?;
-        // The queue and a rebase make this check when they merge the stack.
-        if let (Plan::Land(stack, _), _) | (Plan::Report(Attempt::Unmet(stack, _)), true) =
-            (&plan, will_wait)
-        {
-            Box::pin(refuse_stranded_files(host, context, &Vec::from_iter(&stack.drafts))).await?;
-        }
         if target.waiting.is_some() && matches!(plan, Plan::Land(..)) {
             host.confirm_submitter(context.caller()).await?;
         }

@@ -6,7 +6,7 @@ use trunkline_repo::RequestContext;
 use trunkline_state::DraftOperation;
 
 use crate::records::{begin_write, find_receipt, record};
-use crate::{Host, cancel, read, rebase, review};
+use crate::{Host, cancel, read, rebase, results, review};
 
 /// Changes a draft's records, and gives the draft after that.
 pub async fn update(
@@ -22,9 +22,11 @@ pub async fn update(
         let is_review = matches!(action, DraftAction::Review(_) | DraftAction::Check(_));
         let outcome = match action {
             DraftAction::Review(new) => review::review(host, context, &id, retry_id, new).await,
-            DraftAction::Check(result) => review::check(host, context, &id, retry_id, result).await,
+            DraftAction::Check(result) => {
+                results::check(host, context, &id, retry_id, result).await
+            }
             DraftAction::StartCheck(run) => {
-                review::start_check(host, context, &id, retry_id, run).await
+                results::start_check(host, context, &id, retry_id, run).await
             }
             DraftAction::RequestReview(names) => {
                 review::request_review(host, context, &id, retry_id, names).await

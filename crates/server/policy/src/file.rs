@@ -47,7 +47,7 @@ pub struct Policy {
     pub(crate) release_owners: Vec<String>,
     pub(crate) inherit: Option<bool>,
     pub(crate) max_file_bytes: Option<u64>,
-    pub(crate) check: BTreeMap<String, Check>,
+    pub(crate) check: BTreeMap<String, CheckSettings>,
     pub(crate) groups: BTreeMap<String, BTreeSet<String>>,
     pub(crate) queue: Option<bool>,
     pub(crate) inputs: Option<Inputs>,
@@ -58,12 +58,12 @@ pub struct Policy {
 
 #[derive(Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(crate) struct Check {
+pub(crate) struct CheckSettings {
     pub(crate) by: String,
     deadline_seconds: Option<u32>,
 }
 
-impl Check {
+impl CheckSettings {
     pub(crate) fn deadline_seconds(&self) -> u32 {
         self.deadline_seconds.unwrap_or(DEADLINE_SECONDS_DEFAULT)
     }
@@ -192,7 +192,7 @@ impl Policy {
         if self.check.len() > CHECKS_MAX {
             return Err(format!("one file may require {CHECKS_MAX} checks"));
         }
-        let mut deadlines = self.check.values().map(Check::deadline_seconds);
+        let mut deadlines = self.check.values().map(CheckSettings::deadline_seconds);
         if deadlines.any(|seconds| !(1..=DEADLINE_SECONDS_MAX).contains(&seconds)) {
             return Err(format!("`deadline_seconds` must be from 1 to {DEADLINE_SECONDS_MAX}"));
         }

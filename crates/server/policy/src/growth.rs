@@ -79,7 +79,7 @@ impl Policies {
         folders: &[&RepoPath],
         writer: Writer<'_>,
     ) -> Result<(), TooManyPolicies> {
-        let name = folders.iter().find_map(|it| self.at(it.as_bytes())?.writer.as_deref());
+        let name = folders.iter().find_map(|it| self.at(it.as_bytes())?.source.writer.as_deref());
         let own = name.map(|name| [before, self].map(|it| usage(it.written_by(name))));
         let is_newcomer = own.is_some_and(|[_, own]| !outgrows([0, 0], own, NEWCOMER_USAGE_MAX));
         let max = match writer {

@@ -18,8 +18,10 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod checks;
 mod content_pattern;
 mod file;
+mod first_policy;
 mod growth;
 mod inputs;
 mod limits;
@@ -34,13 +36,13 @@ mod rules;
 mod set;
 mod stored_mistakes;
 
+pub use checks::{AmbiguousCheck, Check};
 pub use content_pattern::ContentPattern;
 pub use file::{InvalidPolicy, Policy, is_misnamed_policy, policy_folder, simplified_name};
 pub use growth::{TooManyPolicies, Writer};
 pub use limits::{DEADLINE_SECONDS_DEFAULT, NEEDS_MAX, POLICY_BYTES_MAX};
 pub use needs::{DraftReview, Evidence, Standing, paths_need};
 pub use people::{NameOrigin, People, Person};
-pub use queue::DefaultGuards;
 pub use refused_content::{ContentScan, Suspect};
 pub use rules::{Exemptions, Governed, TouchedFile};
-pub use set::Policies;
+pub use set::{Policies, PolicySource};

@@ -41,6 +41,9 @@ pub(crate) const LISTED_MEMBERS_MAX: usize = 32;
 /// A need lists at most this many owners, those of the nearest policies first.
 pub(crate) const LISTED_OWNERS_MAX: usize = 128;
 
+/// The refusal of a name that several policies define lists at most this many full names.
+pub(crate) const LISTED_CHECKS_MAX: usize = 32;
+
 /// The length of `inputs`, which is that of a guard.
 pub(crate) const INPUTS_MAX: usize = 1000;
 

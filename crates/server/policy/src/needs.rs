@@ -1,5 +1,6 @@
 //! Decides what a change still needs, and says who can give it.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use trunkline_model::{
@@ -99,7 +100,7 @@ enum Lack<'a> {
         owner: &'a str,
     },
     Check {
-        name: &'a str,
+        name: Cow<'a, str>,
         by: &'a str,
         has_failed: bool,
     },
@@ -276,17 +277,15 @@ impl<'a> Governed<'a> {
     ) {
         let reports = draft.map_or(&[][..], |draft| draft.checks);
         let is_tested_by_queue = draft.is_some_and(|draft| draft.is_tested_by_queue);
-        let mut seen = BTreeSet::new();
-        for (name, by) in self.checks_of(rule).filter(|check| seen.insert(*check)) {
+        for check in self.chain_of_files(rule).flat_map(|file| self.policies.checks_in(file)) {
             if lacks.is_full() {
                 return;
             }
             // Reports are in the order in which they came, so this finds the last of the newest.
-            let counts = |it: &&CheckReport| {
-                it.result.name == name && self.policies.includes(by, &it.actor.name)
-            };
-            let newest = reports.iter().filter(counts).max_by_key(|report| report.version);
+            let answers = reports.iter().filter(|report| check.is_answered_by(report));
+            let newest = answers.max_by_key(|report| report.version);
             if !newest.map_or(is_tested_by_queue, |report| report.result.passed) {
+                let (name, by) = (check.name(), check.by());
                 let lack = Lack::Check { name, by, has_failed: newest.is_some() };
                 lacks.add(lack, rule.files().map(|file| &file.path));
             }

@@ -1,7 +1,6 @@
-//! What the policies say about the merge queue: who goes through it, what a check depends on, and
-//! which approvals survive a merge.
+//! What the policies say about the merge queue: who goes through it, and which approvals survive a merge.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use trunkline_model::RepoPath;
 
@@ -9,34 +8,11 @@ use crate::Governed;
 use crate::patterns::is_too_deep_to_match;
 use crate::rules::Rule;
 
-/// The required checks, by their names and who may report them. Each has the paths on which it
-/// depends unless its runner says otherwise.
-pub type DefaultGuards = BTreeMap<(String, String), BTreeSet<RepoPath>>;
-
 impl<'a> Governed<'a> {
     /// Whether any of the files lies beneath a policy with `queue = true`.
     pub fn is_queued(&self) -> bool {
         let nearest = self.rules.iter().filter(|rule| !rule.own_files.is_empty());
         nearest.flat_map(|rule| self.chain(rule)).any(|policy| policy.queue == Some(true))
-    }
-
-    /// Adds the checks that the files require, each with the folder and the inputs of its policies.
-    pub fn add_default_guards(&self, guards: &mut DefaultGuards) {
-        for file in self.binding_policies() {
-            let policy = file.policy();
-            for (name, check) in &policy.check {
-                let inputs = policy.inputs().iter();
-                let paths = guards.entry((name.clone(), check.by.clone())).or_default();
-                paths.extend(inputs.chain([&file.folder]).cloned());
-            }
-        }
-    }
-
-    /// The longest deadline that the policies which require a check give to a run of it.
-    pub fn deadline_seconds(&self, name: &str) -> Option<u32> {
-        let checks = self.binding_policies().into_iter();
-        let checks = checks.filter_map(|file| file.policy().check.get(name));
-        checks.map(|check| check.deadline_seconds()).max()
     }
 
     /// The files whose approvals survive a clean merge.
@@ -113,16 +89,15 @@ mod tests {
     }
 
     #[test]
-    fn a_check_depends_on_the_folders_and_inputs_of_the_policies_that_require_it() {
+    fn a_check_depends_on_the_folder_and_the_inputs_of_its_policy() {
         let saved_on_windows = "\u{feff}queue = true \r\ninputs = [' ./lib/base/ ', '\u{feff}/proto']\r\n\
                                 merge = [' *.lock ']\r\n[check.test]\r\nby = 'ci'\r\n";
         let lower = "inputs = ['style']\n[check.lint]\nby = 'ci'";
         let guards =
             ask(&[("app", saved_on_windows), ("app/ui", lower)], "app/ui/a.lock", |governed| {
                 assert_eq!(governed.mergeable_paths().len(), 1);
-                let mut guards = DefaultGuards::new();
-                governed.add_default_guards(&mut guards);
-                format!("{:?}", Vec::from_iter(guards.into_values()))
+                let guards = governed.checks().into_iter().map(|check| check.default_guard());
+                format!("{:?}", Vec::from_iter(guards.map(BTreeSet::from_iter)))
             });
         assert_eq!(guards, r#"[{"app/ui", "style"}, {"app", "lib/base", "proto"}]"#);
     }

@@ -1,6 +1,6 @@
 //! Finds the policies that govern each file of a change, and what they inherit from each other.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 
 use trunkline_model::{RepoPath, VersionNumber};
 
@@ -122,14 +122,18 @@ impl Policies {
     }
 
     /// How many policies lie above the files. The result is `None` if one of them has a `[[pattern]]`,
-    /// or if a file is a policy, because the count then says little about how long [`Self::govern`] takes.
+    /// has a check that cannot be named yet, or if a file is a policy. The count then says little about how
+    /// long judging takes.
     pub fn count_above(&self, files: &[TouchedFile]) -> Option<usize> {
         let (mut governed, mut descent) =
             (Governed::new(self, Exemptions::default()), Descent::default());
         for file in files {
             governed.nearest_rule(&mut descent, &file.path);
         }
-        let is_plain = governed.rules.iter().all(|rule| rule.file.policy().patterns().is_empty())
+        let is_indexed = self.check_index.get().is_some();
+        let is_quick =
+            |it: &Policy| it.patterns().is_empty() && (is_indexed || it.check.is_empty());
+        let is_plain = governed.rules.iter().all(|rule| is_quick(rule.file.policy()))
             && !files.iter().any(|file| file.path.is_policy_file());
         is_plain.then_some(governed.rules.len())
     }
@@ -168,7 +172,7 @@ impl<'a> Governed<'a> {
 
     /// The rule of a policy, or `None` if the change is exempt from that policy.
     fn rule_for(&mut self, file: &'a PolicyFile, parent: Option<usize>) -> Option<usize> {
-        if file.is_imported && self.exemptions.imported_policies {
+        if file.source.is_imported && self.exemptions.imported_policies {
             return None;
         }
         Some(*self.rule_of_folder.entry(file.folder.as_bytes()).or_insert_with(|| {
@@ -292,19 +296,6 @@ impl<'a> Governed<'a> {
         self.chain(rule).find_map(|policy| policy.max_file_bytes)
     }
 
-    /// Each check's name, with who may report it.
-    pub(crate) fn checks_of<'s>(
-        &'s self,
-        rule: &'s Rule<'a>,
-    ) -> impl Iterator<Item = (&'a str, &'a str)> + 's {
-        self.chain(rule).flat_map(checks_in)
-    }
-
-    /// The checks that any of the files requires: each check's name, with who may report it.
-    pub fn checks(&self) -> BTreeSet<(&'a str, &'a str)> {
-        self.binding_policies().into_iter().flat_map(|file| checks_in(file.policy())).collect()
-    }
-
     /// The policies whose checks any of the files requires.
     pub(crate) fn binding_policies(&self) -> Vec<&'a PolicyFile> {
         // Many rules share the policies above them, so each policy is visited only once.
@@ -328,10 +319,6 @@ impl<'a> Governed<'a> {
     pub fn has_owner(&self, name: &str) -> bool {
         self.rules_in_use().any(|rule| self.is_owner(rule, name))
     }
-}
-
-fn checks_in(policy: &Policy) -> impl Iterator<Item = (&str, &str)> {
-    policy.check.iter().map(|(name, check)| (name.as_str(), check.by.as_str()))
 }
 
 impl<'a> Rule<'a> {

@@ -8,6 +8,7 @@ use std::sync::{Arc, LazyLock, OnceLock};
 use trunkline_model::RepoPath;
 
 use crate::Policy;
+use crate::checks::CheckIndex;
 
 /// The policies in force, by folder. Clones share the files, so each file is parsed at most once.
 #[derive(Debug, Clone, Default)]
@@ -17,14 +18,25 @@ pub struct Policies {
     content_rules_digest: u64,
     /// The key that the root's file has after `[groups]`. It is sought on first use.
     pub(crate) misplaced_key: OnceLock<Option<String>>,
+    /// Built on first use.
+    pub(crate) check_index: OnceLock<Arc<CheckIndex>>,
+}
+
+/// How a policy came into force.
+#[derive(Debug, Default)]
+pub struct PolicySource {
+    /// Whether the file came with imported history.
+    pub is_imported: bool,
+    /// Whose share of the room for policies the file takes.
+    pub writer: Option<String>,
+    /// Whether each of its `inputs` was found to exist when it landed.
+    pub has_checked_inputs: bool,
 }
 
 #[derive(Debug)]
 pub(crate) struct PolicyFile {
     pub(crate) folder: RepoPath,
-    pub(crate) is_imported: bool,
-    /// Whose share of the room for policies the file takes.
-    pub(crate) writer: Option<String>,
+    pub(crate) source: PolicySource,
     text: Box<str>,
     /// Parsed on first use, so that applying the log never parses a file.
     parsed: OnceLock<Policy>,
@@ -40,15 +52,19 @@ impl PolicyFile {
         })
     }
 
+    /// Tells without parsing the file. TOML can spell a key with escapes.
+    pub(crate) fn may_have_key(&self, key: &str) -> bool {
+        self.text.contains(key) || self.text.contains('\\')
+    }
+
     /// A hash of the file if it may have the key `refuse_content`, and else 0. It parses nothing.
     fn content_rules_digest(&self) -> u64 {
-        // TOML can spell a key with escapes.
-        if !self.text.contains("refuse_content") && !self.text.contains('\\') {
+        if !self.may_have_key("refuse_content") {
             return 0;
         }
         // The key is random, so that nobody can write policies whose hashes cancel each other.
         static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
-        HASHER.hash_one((self.folder.as_bytes(), &self.text, self.is_imported))
+        HASHER.hash_one((self.folder.as_bytes(), &self.text, self.source.is_imported))
     }
 
     pub(crate) fn bytes(&self) -> u64 {
@@ -59,18 +75,13 @@ impl PolicyFile {
 impl Policies {
     /// Puts a folder's policy in force or, with `None`, removes it.
     pub fn set(&mut self, folder: &RepoPath, text: Option<&str>, is_imported: bool) {
-        self.set_by(None, folder, text, is_imported);
+        self.set_from(PolicySource { is_imported, ..PolicySource::default() }, folder, text);
     }
 
-    /// Like [`Self::set`], and counts the policy against the share of its writer.
-    pub fn set_by(
-        &mut self,
-        writer: Option<String>,
-        folder: &RepoPath,
-        text: Option<&str>,
-        is_imported: bool,
-    ) {
+    /// Like [`Self::set`], with all that is known of the policy's land.
+    pub fn set_from(&mut self, source: PolicySource, folder: &RepoPath, text: Option<&str>) {
         self.misplaced_key.take();
+        self.check_index.take();
         if let Some(replaced) = self.by_folder.remove(folder.as_bytes()) {
             self.bytes -= replaced.bytes();
             self.content_rules_digest ^= replaced.content_rules_digest();
@@ -79,8 +90,7 @@ impl Policies {
             let (text, parsed) = (text.into(), OnceLock::new());
             let file = PolicyFile {
                 folder: folder.clone(),
-                is_imported,
-                writer,
+                source,
                 text,
                 parsed,
                 pattern_mistake: OnceLock::new(),
@@ -114,7 +124,7 @@ impl Policies {
     /// The text of a folder's policy if it may refuse contents, and whether it was imported.
     pub fn content_rules_at(&self, folder: &RepoPath) -> Option<(&str, bool)> {
         let file = self.at(folder.as_bytes()).filter(|file| file.content_rules_digest() != 0)?;
-        Some((&file.text, file.is_imported))
+        Some((&file.text, file.source.is_imported))
     }
 
     /// The root's policy, which defines the groups.
@@ -158,9 +168,13 @@ impl Policies {
         self.by_folder.get(folder).map(|file| &**file)
     }
 
+    pub(crate) fn files(&self) -> impl Iterator<Item = &Arc<PolicyFile>> {
+        self.by_folder.values()
+    }
+
     pub(crate) fn written_by(&self, writer: &str) -> impl Iterator<Item = &PolicyFile> {
         let files = self.by_folder.values().map(|file| &**file);
-        files.filter(move |file| file.writer.as_deref() == Some(writer))
+        files.filter(move |file| file.source.writer.as_deref() == Some(writer))
     }
 
     /// The policies strictly beneath a folder. Each comes after the policies above it.

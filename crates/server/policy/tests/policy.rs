@@ -5,7 +5,8 @@ use trunkline_model::{
     Revision, Seq, Timestamp, VersionNumber, Vote,
 };
 use trunkline_policy::{
-    DraftReview, Evidence, Exemptions, Policies, Policy, TooManyPolicies, TouchedFile, Writer,
+    DraftReview, Evidence, Exemptions, Policies, Policy, PolicySource, TooManyPolicies,
+    TouchedFile, Writer,
 };
 use trunkline_protocol::Need;
 
@@ -78,7 +79,7 @@ fn drafted(policies: &Policies, approvers: &[&str], results: &[(&str, u64, bool)
             link: None,
             guard: None,
         };
-        CheckReport { actor: actor(name), result, version }
+        CheckReport { actor: actor(name), result, version, full_name: None }
     };
     let (reviews, checks) = (
         Vec::from_iter(approvers.iter().map(approval)),
@@ -223,14 +224,15 @@ fn only_an_administrator_can_fill_more_than_half_of_the_room_in_one_part_of_the_
 #[test]
 fn tokens_that_fill_the_room_for_policies_leave_some_for_a_newcomer() {
     let path = |text: &str| RepoPath::new(text).unwrap();
+    let by = |writer: &str| PolicySource { writer: Some(writer.into()), ..PolicySource::default() };
     let mut policies = Policies::default();
     for n in 0..20_000 {
         let writer = ["mallory", "trudy", "eve"][n % 3];
-        policies.set_by(Some(writer.into()), &path(&format!("team-{n}")), Some(""), false);
+        policies.set_from(by(writer), &path(&format!("team-{n}")), Some(""));
     }
     let mut land = |writer: &str, folder: &str| {
         let (mut after, folder) = (policies.clone(), path(folder));
-        after.set_by(Some(writer.into()), &folder, Some(""), false);
+        after.set_from(by(writer), &folder, Some(""));
         after.check_growth(&policies, &[&folder], Writer::Other { token_paths: &[] })?;
         policies = after;
         Ok(())

@@ -52,32 +52,6 @@ pub fn last_write(tables: &dyn Tables, path: &RepoPath) -> io::Result<Option<Seq
     Ok(row.filter(|row| row.is_file).map(|row| row.touched))
 }
 
-/// The last land on the trunk that wrote or deleted a file at or beneath a path other than the root.
-pub fn last_touch(tables: &dyn Tables, path: &RepoPath) -> io::Result<Seq> {
-    let row: Option<PathRow> = read(tables, Table::Paths, PathKey::of(path).as_bytes())?;
-    Ok(row.map_or(Seq::ZERO, |row| row.touched.max(row.touched_beneath)))
-}
-
-/// The topmost folder above `path` that a land after `base` has touched, and that holds no file now.
-/// A branch's rows count no files, so there this is the topmost folder that a land has touched.
-pub fn emptied_folder_above(
-    tables: &dyn Tables,
-    path: &RepoPath,
-    base: Seq,
-) -> io::Result<Option<RepoPath>> {
-    let mut key = PathKey::root_of(base.branch());
-    for (name, folder) in path.elements().zip(path.folders_above()) {
-        key = key.child(name);
-        let row: PathRow = read(tables, Table::Paths, key.as_bytes())?.unwrap_or_default();
-        if row.touched_beneath <= base {
-            break;
-        } else if row.files_beneath == 0 {
-            return stored_path(folder).map(Some);
-        }
-    }
-    Ok(None)
-}
-
 /// The paths at, above or beneath which a land after `base` wrote or deleted a file, in order.
 /// The root is not in the index, and is never among them.
 pub fn touched_since<'a>(

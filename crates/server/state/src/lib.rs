@@ -85,9 +85,9 @@ pub use audit::{AUDIT_FEATURE_LEVEL, audit_event_of_request, audit_events_after}
 pub use backlog::{BacklogBatch, QueuedBatch, backlog_object};
 pub use backup_places::{BACKUP_PLACES_FEATURE_LEVEL, PlaceRecord, backup_places};
 pub use command::{
-    Command, DraftCommand, DraftOperation, EntryHeader, Fragment, InlineObject, NewVersion,
-    PolicyEdit, PreparedLand, Reporters, StagingId, TokenId, TokenRecord, UploadedObject,
-    WaitingSubmit,
+    CHECKED_INPUTS_FEATURE_LEVEL, Command, DraftCommand, DraftOperation, EntryHeader,
+    FULL_CHECK_NAMES_FEATURE_LEVEL, Fragment, InlineObject, NewVersion, PolicyEdit, PreparedLand,
+    Reporters, StagingId, TokenId, TokenRecord, UploadedObject, WaitingSubmit,
 };
 pub use convert::{disk_error, proposal_error, refusal_error, summary, token_id, unexpected};
 pub use drafts::queue::{EntryPlan, QUEUE_FEATURE_LEVEL, QueueEntry, QueueStep, QueueTotals};
@@ -101,7 +101,7 @@ pub use history::{LandRecord, changes_starting_with, find_change};
 pub use history_scan::scan_lands;
 pub use hook_holders::is_hook_holder;
 pub use hooks::{HOOKS_FEATURE_LEVEL, HookCommand, next_position, read_hooks};
-pub use index::{emptied_folder_above, files_beneath, last_touch, last_write, touched_since};
+pub use index::{files_beneath, last_write, touched_since};
 pub use info::{
     Backlog, BatchNumber, DraftTotals, RetainedNumber, RetainedTotals, StateInfo, UploadNumber,
     UploadTotals,

@@ -31,7 +31,7 @@ pub async fn fill_backlog(
     let add = |number| async move {
         let (id, path) = (format!("{seed}-{number}"), format!("{}/{number}", folder(number)));
         let version = team.propose(number, &id, &path, base).await?;
-        team.report(&id, &version, true).await?;
+        team.report(&id, &folder(number), &version, true).await?;
         team.submit(number, &id).await
     };
     stream::iter(0..entries).map(Ok).try_for_each_concurrent(ENTRIES_AT_ONCE, add).await

@@ -197,7 +197,8 @@ impl Day {
             }
             progress.lock().is_broken = is_broken;
             let passed = !is_broken && !random.chance(FLAKY_SHARE);
-            let reported = self.team.report(&self.id(change), &at, passed).await;
+            let folder = folder(self.seed, self.workload.changes[change].project);
+            let reported = self.team.report(&self.id(change), &folder, &at, passed).await;
             reported.or_else(|error| if is_wanted() { Err(error) } else { Ok(()) })?;
             if passed || is_broken || is_candidate {
                 return Ok(is_broken && !is_candidate);

@@ -48,14 +48,16 @@ impl Team {
         &self.authors[change % AUTHORS]
     }
 
-    /// Puts each folder under a queue, with an owner and a check that has these inputs. Gives the head.
+    /// Puts each folder under a queue, with an owner and a check that has the folder's name and these inputs.
+    /// Gives the head.
     async fn land_policies(
         &self,
         folders: impl Iterator<Item = (String, Vec<String>)>,
     ) -> Result<u64> {
         let policy = |(folder, inputs)| {
             let keys = format!("owners = ['reviewer']\nqueue = true\ninputs = {inputs:?}\n");
-            json!({"path": format!("{folder}/POLICY"), "text": keys + "[check.test]\nby = 'ci'\n"})
+            let text = format!("{keys}[check.'{folder}']\nby = 'ci'\n");
+            json!({"path": format!("{folder}/POLICY"), "text": text})
         };
         let mut head = 0;
         for changes in Vec::from_iter(folders.map(policy)).chunks(1000) {
@@ -86,12 +88,12 @@ impl Team {
         act(self.author(change), id, "submit", json!({"wait": true})).await
     }
 
-    async fn report(&self, id: &str, at: &str, passed: bool) -> Result<()> {
+    async fn report(&self, id: &str, folder: &str, at: &str, passed: bool) -> Result<()> {
         act(
             &self.ci,
             id,
             "check",
-            json!({"name": "test", "at": at, "passed": passed, "retry_id": at}),
+            json!({"name": folder, "at": at, "passed": passed, "retry_id": at}),
         )
         .await
     }

@@ -291,7 +291,12 @@ impl<'a> Worker<'a> {
                 self.stack[index].approvers.extend(&voters);
                 voters.into_iter().map(|by| self.vote(index, by, Some("approve"))).collect()
             }
-            ("check", Some(name)) => vec![self.report(index, name, true)],
+            ("check", Some(name)) if name.contains(':') => vec![self.report(index, name, true)],
+            // Another policy may define the bare name before the result arrives.
+            ("check", Some(name)) => {
+                let names = [0, 1].map(|folder| self.full_name(folder, name));
+                names.iter().map(|name| self.report(index, name, true)).collect()
+            }
             _ => Vec::new(),
         }
     }
@@ -305,7 +310,7 @@ impl<'a> Worker<'a> {
             0..18 => self.vote(index, approver, Some("withdraw")),
             18..30 => self.vote(index, approver, Some("block")),
             30..34 => self.vote(index, anyone, None),
-            34..44 => self.report(index, "test", false),
+            roll @ 34..44 => self.report(index, &self.full_name(roll % 2, "test"), false),
             44..58 => {
                 let Saved { id, version, mut files, base, parent, .. } = saved;
                 // An approver who saves a version becomes an author, even with the same files.
@@ -439,10 +444,16 @@ impl<'a> Worker<'a> {
         Move::Send(by.into(), Request::Review { id, tag, version, vote: vote.map(String::from) })
     }
 
+    /// The full name of a check in one of the project's [`FOLDERS`].
+    fn full_name(&self, folder: usize, check: &str) -> String {
+        format!("p{}{}:{check}", self.project, FOLDERS[folder])
+    }
+
     fn report(&mut self, index: usize, name: &str, passed: bool) -> Move {
         let (Saved { id, version, .. }, tag) =
-            (self.stack[index].clone(), self.team.unique("check"));
-        let rightful = CHECKS.into_iter().find(|check| check.0 == name).map(|check| check.1);
+            (self.stack[index].clone(), format!("{}={name}", self.team.unique("check")));
+        let rightful =
+            CHECKS.into_iter().find(|check| name.ends_with(check.0)).map(|check| check.1);
         let by = rightful.filter(|_| self.random.random_ratio(11, 12)).unwrap_or(BOT);
         Move::Send(by.into(), Request::Check { id, tag, name: name.into(), version, passed })
     }

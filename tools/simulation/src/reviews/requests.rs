@@ -151,7 +151,7 @@ pub(super) async fn send(
             update(id, DraftAction::Review(review)).await
         }
         Action::Check(id, version, passed) => {
-            let (name, link) = ("test".into(), Some(marker(index)));
+            let (name, link) = ("team:test".into(), Some(marker(index)));
             update(
                 id,
                 DraftAction::Check(CheckResult {

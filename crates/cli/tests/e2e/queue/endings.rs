@@ -102,7 +102,7 @@ fn another_folders_slow_entry_holds_up_a_passed_entry_only_for_its_own_deadline(
     let first = team.candidate("slow");
     team.enqueue(&["quick"]);
     team.landed("quick");
-    team.ci.check("slow", "test", &team.candidate_after("slow", &first), true).ok();
+    team.ci.check("slow", "team:test", &team.candidate_after("slow", &first), true).ok();
     team.landed("slow");
 }
 

@@ -50,7 +50,16 @@ impl<'a> Team<'a> {
 
     pub fn endorse(&self, id: &str, version: &str) {
         self.olga.vote(id, version, "approve");
-        self.ci.check(id, "test", version, true).ok();
+        self.report_runs(id, version, true);
+    }
+
+    /// Reports on each run of a check `test` that CI has been asked for at this revision.
+    fn report_runs(&self, id: &str, at: &str, passed: bool) {
+        let draft = self.ada.draft(id);
+        let runs = draft["events"].as_array().unwrap().iter().filter(|event| event["at"] == at);
+        for name in runs.filter_map(|run| run["run"].as_str()).filter(|it| it.ends_with("test")) {
+            self.ci.check(id, name, at, passed).ok();
+        }
     }
 
     #[track_caller]
@@ -100,7 +109,7 @@ impl<'a> Team<'a> {
     /// Reports on a draft's candidate.
     #[track_caller]
     pub fn report(&self, id: &str, passed: bool) {
-        self.ci.check(id, "test", &self.candidate(id), passed).ok();
+        self.report_runs(id, &self.candidate(id), passed);
     }
 
     #[track_caller]

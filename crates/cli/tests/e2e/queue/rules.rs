@@ -128,7 +128,7 @@ fn a_runners_guard_replaces_the_default_whether_it_is_narrower_or_wider() {
 #[test]
 fn outside_lands_restart_an_entry_which_lets_others_pass_after_the_third() {
     let cluster = Cluster::small();
-    let team = Team::start(&cluster, &[("app/POLICY", &policy("inputs = ['gen']"))]);
+    let team = Team::start(&cluster, &[("app/POLICY", &policy("inputs = ['gen']")), ("gen/a", "")]);
     team.prepare("slow", &[("app/slow", "1")]);
     team.land_outside(&[("gen/a", "0")]);
     team.enqueue(&["slow"]);
@@ -230,11 +230,52 @@ fn a_new_leader_keeps_the_order_and_the_candidates() {
 }
 
 #[test]
-fn an_input_that_names_nothing_stands_for_the_nearest_folder_that_exists() {
+fn an_input_must_exist_when_its_policy_lands() {
+    let cluster = Cluster::small();
+    let team = Team::start(&cluster, &[("lib/base.h", "old"), ("gen/a", "1"), ("gen/b", "1")]);
+    let refuse = |input: &str, others: &[(&str, &str)]| {
+        let text = policy(&format!("inputs = ['lib', '{input}']"));
+        let files = [&[("app/POLICY", &*text)], others].concat();
+        let refusal = team.admin.land("policy", &files).refused(400, "invalid");
+        assert!(refusal["message"].to_string().contains(input), "{refusal}");
+        team.admin.save(input.rsplit('/').next().unwrap(), &files);
+        team.admin.submit(input.rsplit('/').next().unwrap()).refused(400, "invalid");
+    };
+    refuse("lib/bsae.h", &[]);
+    refuse("Lib/base.h", &[]);
+    refuse("gen", &[("gen/a", "-"), ("gen/b", "-")]);
+    // The head counts, and not the base.
+    team.land_outside(&[("late/a", "1")]);
+    let text = policy("inputs = ['lib/base.h', 'gen', 'late', 'new', '.']");
+    let files = [("app/POLICY", &*text), ("gen/a", "-"), ("new/a", "1")];
+    team.admin.land_with("policy", &files, json!({"base": 1})).ok();
+}
+
+#[test]
+fn an_input_whose_last_file_is_deleted_still_means_only_itself() {
+    let cluster = Cluster::small();
+    let team = Team::start(&cluster, &[("app/POLICY", &policy("inputs = ['lib']")), ("lib/a", "")]);
+    team.land_outside(&[("lib/a", "-")]);
+    team.prepare("unrelated", &[("app/a", "1")]);
+    team.land_outside(&[("doc/a", "new")]);
+    team.ada.submit("unrelated").ok();
+    team.prepare("related", &[("app/b", "1")]);
+    team.land_outside(&[("lib/back", "new")]);
+    team.ada.submit("related").refused(409, "policy");
+}
+
+#[test]
+fn an_unchecked_input_that_names_nothing_stands_for_the_nearest_folder_that_exists() {
     let cluster = Cluster::small();
     let (file, folder) = (policy("inputs = ['lib/bsae.h']"), policy("inputs = ['Lib/base.h']"));
-    let files = [("file/POLICY", &*file), ("folder/POLICY", &folder), ("lib/base.h", "old")];
-    let team = Team::start(&cluster, &files);
+    for (path, text) in [("file/POLICY", &*file), ("folder/POLICY", &folder), ("lib/base.h", "old")]
+    {
+        cluster.write(&format!("git/{path}"), text);
+    }
+    let import = "cd git; git init -q; git add .
+        git -c user.name=A -c user.email=a@example.com commit -qm Start; trunkline import git .";
+    cluster.shell(import).ok();
+    let team = Team::start(&cluster, &[("doc/a", "old")]);
     team.prepare("early", &[("file/early", "1")]);
     team.land_outside(&[("doc/a", "new")]);
     team.ada.submit("early").ok();

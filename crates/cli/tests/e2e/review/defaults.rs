@@ -122,11 +122,39 @@ fn a_policy_with_a_near_miss_in_its_name_or_in_an_owners_is_refused() {
         let refusal = pat.land("misspelt", &[("POLICY", text)]).refused(400, "invalid");
         assert!(refusal["message"].as_str().unwrap().contains("the token's name is \"pat\""));
     }
-    pat.land("early", &[("POLICY", "\u{feff}owners = ['Sam']\r\n")]).ok();
+    Person::admin(&cluster).land("early", &[("POLICY", "\u{feff}owners = ['Sam']\r\n")]).ok();
     assert!(
         cluster.run("token create --json --role land --name sam").error_json(1)["message"]
             .as_str()
             .unwrap()
             .contains("\"Sam\"")
     );
+}
+
+#[test]
+fn only_an_administrator_adds_the_first_policy() {
+    let cluster = Cluster::small();
+    let [eve, lead] = ["eve", "lead --role admin --path app"].map(|it| Person::named(&cluster, it));
+    let (admin, mine) = (Person::admin(&cluster), [("app/POLICY", "owners = ['eve']")]);
+    cluster.land("Start", &[("app/a", "old")]);
+    let lacking = ["approval of app/POLICY from "];
+    for person in [&eve, &lead] {
+        assert_eq!(person.land("direct", &mine).needs(), lacking);
+    }
+    // On a branch the file has no effect, and picking it for the trunk is a land like any other.
+    cluster.run("branch create stable").ok();
+    eve.land_with("side", &mine, json!({"branch": "stable", "base": 0})).ok();
+    let pick =
+        "trunkline checkout work --method plain; cd work; trunkline pick stable@1; trunkline land";
+    let picked = cluster.shell(&format!("export TRUNKLINE_TOKEN={}; {pick}", eve.token));
+    assert!(picked.to_string().contains("the trunk has no policy yet"), "{picked}");
+
+    let version = eve.save("first", &mine);
+    assert_eq!(eve.own_needs("first"), lacking);
+    for person in [&eve, &admin] {
+        assert_eq!(person.submit("first").needs(), lacking);
+    }
+    admin.vote("first", &version, "approve");
+    assert_eq!(admin.submit("first").ok()["seq"], 2);
+    eve.land("second", &[("lib/POLICY", "owners = ['eve']")]).ok();
 }

@@ -131,6 +131,7 @@ fn the_author_of_a_land_is_whoever_saved_the_version_that_lands() {
 fn one_token_cannot_nest_policies_without_end_or_use_up_the_room_for_them() {
     let cluster = Cluster::small();
     let [ada, mallory] = ["ada", "mallory --path team"].map(|name| Person::named(&cluster, name));
+    cluster.land("First", &[("other/POLICY", "")]);
     let chain = Vec::from_iter((0..33).map(|depth| format!("team{}/POLICY", "/a".repeat(depth))));
     let chain = Vec::from_iter(chain.iter().map(|path| (path.as_str(), "")));
     mallory.land("chain", &chain).refused(413, "too_large");
@@ -250,6 +251,7 @@ fn a_token_without_paths_cannot_use_up_the_room_for_policies_through_many_top_fo
     let cluster = Cluster::small();
     wait_for_strict_rules(&cluster);
     let [ada, mallory] = ["ada", "mallory"].map(|name| Person::named(&cluster, name));
+    cluster.land("First", &[("other/POLICY", "")]);
     let text = "#".repeat(250_000);
     let fill = |round: usize| {
         let paths = [0, 1, 2].map(|n| format!("team-{round}-{n}/POLICY"));

@@ -1,18 +1,19 @@
 //! Drafts, their review and `POLICY` files, as people with nothing but curl see them.
 
 mod authority;
+mod check_names;
 mod defaults;
 mod drafts;
 pub mod evidence;
 mod hostile;
 pub mod lost_data;
-mod moved_folders;
 mod named_paths;
 mod names;
 mod outcomes;
 mod policies;
 mod readiness;
 mod refused_content;
+mod renamed_folders;
 mod waiting;
 
 use std::io::Write;

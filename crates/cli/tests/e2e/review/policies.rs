@@ -91,8 +91,9 @@ fn a_policy_file_needs_every_policy_above_and_beneath_it() {
         ("lib/POLICY", "owners = ['olga']"),
         ("lib/sub/POLICY", "owners = ['sam']\ninherit = false"),
     ];
+    cluster.land("First", &[("other/POLICY", "")]);
     ada.land("first", &files).ok();
-    assert_eq!(ada.land("first", &files).ok()["seq"], 1, "a retry is not judged by its own policy");
+    assert_eq!(ada.land("first", &files).ok()["seq"], 2, "a retry is not judged by its own policy");
     let takeover = ada.land("root", &[("POLICY", "owners = ['ada']")]);
     assert_eq!(takeover.needs(), ["approval of POLICY from olga", "approval of POLICY from sam"]);
     assert_eq!(ada.land("drop", &[("lib/sub/POLICY", "-")]).needs().len(), 2);
@@ -198,6 +199,7 @@ fn a_large_land_gets_through_while_its_own_policy_keeps_changing() {
     let body = json!({"base": 0, "change_id": "sweep", "changes": super::changes(&files)});
     cluster.write("sweep.json", body.to_string());
     let body = format!("@{}", cluster.path("sweep.json").display());
+    cluster.land("First", &[("other/POLICY", "")]);
     let is_over = AtomicBool::new(false);
     std::thread::scope(|scope| {
         for folder in 0..4 {

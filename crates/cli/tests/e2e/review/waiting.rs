@@ -228,37 +228,25 @@ fn a_late_copy_of_a_save_or_a_rebase_that_changed_nothing_changes_nothing_later(
 }
 
 #[test]
-fn an_author_whose_save_was_undone_cannot_end_a_submit() {
+fn only_the_first_author_and_the_submitter_can_end_a_submit() {
     let cluster = Cluster::small();
-    let [ada, bob, eve] = ["ada", "bob", "eve"].map(|name| Person::named(&cluster, name));
+    let [ada, bob, eve, bot, other_bot] = ["ada", "bob", "eve", "bot --for ada", "other --for ada"]
+        .map(|name| Person::named(&cluster, name));
     cluster.land("Rules", &[("POLICY", "owners = ['olga']")]);
-    for (person, text) in [(&ada, "1"), (&bob, "2"), (&eve, "harm"), (&ada, "2"), (&ada, "3")] {
-        let replaces = if text == "1" { json!({}) } else { json!({"replaces": ada.newest("fix")}) };
-        person.save_with("fix", &[("a", text)], replaces).ok();
+    for (person, text) in [(&bot, "1"), (&bob, "2"), (&eve, "3")] {
+        person.save("fix", &[("a", text)]);
     }
-    start_waiting(&ada, "fix");
-    let version = ada.newest("fix");
+    let wait = json!({"wait": true, "version": ada.newest("fix")});
+    assert_eq!(bob.act("fix", "submit", wait.clone()).0, 202);
     eve.act("fix", "cancel-submit", json!({})).refused(403, "forbidden");
-    eve.act("fix", "abandon", json!({})).refused(403, "forbidden");
-    eve.act("fix", "submit", json!({"wait": true, "version": version})).refused(409, "stale");
-    eve.save_with("fix", &[("a", "harm")], json!({"replaces": version})).refused(409, "stale");
-    bob.act("fix", "cancel-submit", json!({})).ok();
-}
-
-#[test]
-fn an_undone_author_returns_only_with_their_own_work() {
-    let cluster = Cluster::small();
-    let [ada, bob, eve] = ["ada", "bob", "eve"].map(|name| Person::named(&cluster, name));
-    cluster.land("Rules", &[("POLICY", "owners = ['olga']")]);
-    for (id, between) in
-        [("later", (&ada, "3")), ("herself", (&eve, "2")), ("further", (&eve, "1"))]
-    {
-        ada.save(id, &[("a", "1")]);
-        for (person, text) in [(&bob, "2"), (&eve, "harm"), between, (&ada, "2"), (&ada, "3")] {
-            person.save_with(id, &[("a", text)], json!({"replaces": ada.newest(id)})).ok();
-        }
-        start_waiting(&ada, id);
-        eve.act(id, "cancel-submit", json!({})).refused(403, "forbidden");
-        bob.act(id, "cancel-submit", json!({})).ok();
+    eve.act("fix", "submit", wait.clone()).refused(409, "stale");
+    eve.save_with("fix", &[("a", "4")], json!({})).refused(409, "stale");
+    for person in [&bob, &ada, &other_bot, &Person::admin(&cluster)] {
+        person.act("fix", "cancel-submit", json!({})).ok();
+        assert_eq!(bob.act("fix", "submit", wait.clone()).0, 202);
     }
+    for coauthor in [&bob, &eve] {
+        coauthor.act("fix", "abandon", json!({})).refused(403, "forbidden");
+    }
+    ada.act("fix", "abandon", json!({})).ok();
 }

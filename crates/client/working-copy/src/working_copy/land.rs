@@ -18,11 +18,9 @@ use super::WorkingCopy;
 use super::landed::{Land, outcomes_of};
 use crate::error::{Error, Result};
 use crate::host::Notice;
-use crate::lineage::Lineage;
 use crate::parallel;
 use crate::state::file::{encode, read_cache};
 use crate::state::{Command, LandConditions, LandStatus, SentLand};
-use crate::work::{Outcomes, Work};
 
 const SENT_MESSAGES: &str = "sent-messages";
 
@@ -94,38 +92,11 @@ impl WorkingCopy<'_> {
         // find out before that.
         self.host.head(self.state.head.origin.base, Freshness::Known)?;
         self.refuse_unconverted_commits()?;
-        self.refuse_leaving_files_behind()?;
         self.save_amended_drafts()?;
         self.note_sent_messages(message);
         let seq = self.upload_and_send(&conditions)?;
         let base_move = self.move_past_land(seq);
         Ok(LandOutcome { seq, commit_count, base_move })
-    }
-
-    /// Fails if the trunk has added a file to a folder that the stack moves. The trunk judges only by
-    /// paths, and would accept that land.
-    pub fn refuse_leaving_files_behind(&self) -> Result<()> {
-        let mut changes = self.state.stack.iter().flat_map(|commit| commit.changes.iter());
-        if !changes
-            .any(|it| it.copied_from.as_ref().is_some_and(|from| from.name() == it.path.name()))
-        {
-            return Ok(());
-        }
-        let mut work = Work { stack: self.state.view.work.stack.clone(), ..Work::default() };
-        let (origin, lineage) = (self.origin(), Lineage::new(&self.contents));
-        let head = self.host.head(origin.base, Freshness::Confirmed)?;
-        if head <= origin.base {
-            return Ok(());
-        }
-        let (taken_out, range) = (Outcomes::new(), (origin.base, head));
-        let left = lineage.mark_left_behind(&mut work, &taken_out, range, &origin.selection)?;
-        if left.is_empty() {
-            return Ok(());
-        }
-        let message =
-            "lands after the base added files to a folder that you move; pull, then try again";
-        let refusal = trunkline_protocol::Error::new(ErrorCode::Conflict, message);
-        Err(trunkline_protocol::Error { paths: Vec::from_iter(left), ..refusal }.into())
     }
 
     /// Notes the messages with which the land that is about to be sent may be repeated.

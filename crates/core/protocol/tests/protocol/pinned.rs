@@ -363,7 +363,12 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
         authors: authors.clone(),
         versions: vec![version()],
         reviews: reviews.clone(),
-        checks: vec![CheckReport { actor: actor(), result: result(), version: number }],
+        checks: vec![CheckReport {
+            actor: actor(),
+            result: result(),
+            version: number,
+            full_name: None,
+        }],
         threads: vec![Thread { id: 1, resolved: true, comments: vec![posted] }],
         events: events[..1].to_vec(),
         needs: needs(),

@@ -6,7 +6,7 @@ use trunkline_protocol::{
     Caller, EntryStatus, Error, Need, NeedKind, QueuePage, QueueQuery, Result,
 };
 use trunkline_repo::RequestContext;
-use trunkline_state::{DraftRecord, QueueEntry, Tables};
+use trunkline_state::{DraftRecord, QueueEntry, Tables, disk_error};
 
 use crate::Host;
 use crate::line::Line;
@@ -109,7 +109,7 @@ pub(crate) fn queue_need(id: &ChangeId, why: &str) -> Need {
 /// A new version would end the submit, and make the candidates behind it again.
 ///
 /// Anybody can stack a draft on somebody else's. So a draft that is only beneath another person's entry
-/// stays open to its own authors.
+/// stays open to its first author.
 pub(crate) fn refuse_save_of_queued_draft(
     host: &dyn Host,
     live: &dyn Tables,
@@ -126,7 +126,7 @@ pub(crate) fn refuse_save_of_queued_draft(
     let above = |line: &Line| line.entries_above(&record.id).find_map(other_submitter);
     let submitter = match &record.entry {
         Some(entry) => other_submitter(entry),
-        None if record.has_author(&actor) => None,
+        None if record.is_owned_by(live, &actor).map_err(disk_error)? => None,
         None => host.read_queue(live, above)?,
     };
     submitter.map_or(Ok(()), |submitter| {

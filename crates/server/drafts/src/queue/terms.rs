@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use trunkline_admission::Budget;
 use trunkline_model::{CandidateNumber, CheckReport, CheckResult, Guard, RepoPath, Revision};
-use trunkline_policy::{DEADLINE_SECONDS_DEFAULT, DefaultGuards, Exemptions, Governed, Policies};
+use trunkline_policy::{DEADLINE_SECONDS_DEFAULT, Exemptions, Governed, Policies};
 use trunkline_protocol::{Error, ErrorCode, LandRequest, Result};
 use trunkline_state::Tables;
 
@@ -22,7 +22,7 @@ pub(crate) struct Terms {
     pub(super) writes: Guard,
     /// Covers those files, and the guard of each check.
     pub(super) guard: Guard,
-    /// The `inputs` that name nothing, each with the folder that is guarded in its place.
+    /// The unchecked inputs that name nothing, each with the folder that is guarded in its place.
     absent_inputs: BTreeMap<RepoPath, RepoPath>,
 }
 
@@ -35,8 +35,8 @@ pub(super) struct RequiredCheck {
     /// is the right one decides.
     pub(super) results: Vec<CheckResult>,
     pub(super) deadline_seconds: u32,
-    /// The part of the guard that comes from the policies.
-    defaults: Vec<RepoPath>,
+    /// The paths in the guard that may be misspelt, because nobody looked for them when their policy landed.
+    unchecked_inputs: Vec<RepoPath>,
 }
 
 fn candidate_of(report: &&CheckReport) -> Option<CandidateNumber> {
@@ -57,16 +57,12 @@ impl Terms {
         if top.branch.is_some() || !governed.iter().any(Governed::is_queued) {
             return None;
         }
-        let mut defaults = DefaultGuards::new();
-        governed.iter().for_each(|draft| draft.add_default_guards(&mut defaults));
         let files = drafts.iter().flat_map(|draft| &draft.files);
         let writes = Guard::from_iter(files.map(|file| file.path.clone()));
 
         let mut checks = Vec::new();
-        for ((name, by), default) in defaults {
-            let counts = |report: &&CheckReport| {
-                report.result.name == name && policies.includes(&by, &report.actor.name)
-            };
+        for check in Governed::checks_of_all(&governed) {
+            let counts = |report: &&CheckReport| check.is_answered_by(report);
             let on_candidate = top.candidate_checks().filter(counts).max_by_key(candidate_of);
             let on_draft = top.checks.iter().filter(counts).max_by_key(|report| report.version);
             let reports = on_candidate.into_iter().chain(on_draft);
@@ -75,15 +71,16 @@ impl Terms {
             let newest = results.iter().find(|result| result.passed || result.guard.is_some());
             let sent = newest.and_then(|result| result.guard.clone());
             results.retain(|result| !result.passed || result.guard == sent);
-            let defaults = Vec::from_iter(default.into_iter().filter(|_| sent.is_none()));
-            let inputs = sent.as_ref().map_or(&defaults[..], |sent| sent.paths());
-            let deadlines = governed.iter().filter_map(|draft| draft.deadline_seconds(&name));
+            let (inputs, unchecked_inputs) = match &sent {
+                Some(sent) => (Vec::from_iter(sent.paths()), Vec::new()),
+                None => (Vec::from_iter(check.default_guard()), check.unchecked_inputs().to_vec()),
+            };
             checks.push(RequiredCheck {
-                guard: inputs.iter().chain(writes.paths()).cloned().collect(),
-                deadline_seconds: deadlines.max().expect("a policy requires the check"),
-                name,
+                name: check.name().into_owned(),
+                guard: inputs.into_iter().chain(writes.paths()).cloned().collect(),
                 results,
-                defaults,
+                deadline_seconds: check.deadline_seconds(),
+                unchecked_inputs,
             });
         }
         // A failure has replaced the pass whose guard chose the candidate's entries. Any of them may be its cause.
@@ -94,14 +91,14 @@ impl Terms {
         Some(Terms { checks, writes, guard, absent_inputs: BTreeMap::new() })
     }
 
-    /// Widens each guard that has an input which names nothing at the head.
+    /// Widens each guard that has an unchecked input which names nothing at the head.
     pub(crate) fn with_absent_inputs_covered(mut self, live: &dyn Tables) -> Result<Terms> {
         let widened = |guard: &Guard, folders: &[RepoPath]| {
             guard.paths().iter().chain(folders).cloned().collect()
         };
         for check in &mut self.checks {
             let mut folders = Vec::new();
-            for input in &check.defaults {
+            for input in &check.unchecked_inputs {
                 if let Some(folder) = folder_for_absent_input(live, input, &self.writes)? {
                     self.absent_inputs.insert(input.clone(), folder.clone());
                     folders.push(folder);

@@ -265,7 +265,7 @@ struct CheckBody {
     /// An http or https URL at which a person can read about the run.
     link: Option<String>,
     /// For the merge queue: the files and folders, from the root, on which the result depends. The
-    /// default is the folder and the `inputs` of each policy that requires the check.
+    /// default is the folder and the `inputs` of the check's policy.
     guard: Option<Vec<String>>,
     /// Any text. If the same request is sent again with the same text, it takes effect once.
     retry_id: Option<String>,

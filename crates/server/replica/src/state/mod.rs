@@ -34,7 +34,7 @@ use tokio::time::Instant;
 use trunkline_consensus::{Chunks, Digest, Machine, Snapshot, StagedState};
 use trunkline_database::{Database, DiskFolder, Folder, TableOptions};
 use trunkline_derived::LandSource;
-use trunkline_policy::Policies;
+use trunkline_policy::{Policies, PolicySource};
 use trunkline_protocol::Revocations;
 use trunkline_state::{
     EntryHeader, PolicyEdit, QuotaUse, Reply, StateInfo, Table, Tables, Writes,
@@ -450,8 +450,10 @@ fn read_revocations(live: &LiveState) -> io::Result<Arc<Revocations>> {
 }
 
 fn with_edits(mut policies: Arc<Policies>, edits: Vec<PolicyEdit>) -> Arc<Policies> {
-    for PolicyEdit { folder, text, is_imported, writer } in edits {
-        Arc::make_mut(&mut policies).set_by(writer, &folder, text.as_deref(), is_imported);
+    for PolicyEdit { folder, text, is_imported, writer, has_checked_inputs } in edits {
+        let source =
+            PolicySource { is_imported, writer, has_checked_inputs: has_checked_inputs.is_some() };
+        Arc::make_mut(&mut policies).set_from(source, &folder, text.as_deref());
     }
     policies
 }

@@ -10,6 +10,9 @@ use trunkline_model::{
 use super::TokenId;
 use crate::{QueueEntry, QueueStep};
 
+/// From this level on, a result is stored with the full name of its check.
+pub const FULL_CHECK_NAMES_FEATURE_LEVEL: u32 = 7;
+
 /// Changes the records of one draft.
 #[derive(Debug, Clone, Encode, Decode)]
 pub struct DraftCommand {
@@ -79,6 +82,9 @@ pub enum DraftOperation {
         /// a part of the record.
         #[n(2)]
         is_required: bool,
+        /// The check for which the result counts. It needs [`FULL_CHECK_NAMES_FEATURE_LEVEL`].
+        #[n(3)]
+        full_name: Option<String>,
     },
     /// Asks CI to run those of the checks that it has not been asked to run on this version.
     #[n(3)]

@@ -11,7 +11,10 @@ use trunkline_model::{
     Timestamp, codec,
 };
 
-pub use self::draft::{DraftCommand, DraftOperation, NewVersion, Reporters, WaitingSubmit};
+pub use self::draft::{
+    DraftCommand, DraftOperation, FULL_CHECK_NAMES_FEATURE_LEVEL, NewVersion, Reporters,
+    WaitingSubmit,
+};
 use crate::feature_levels::{
     DRAFTS_FEATURE_LEVEL, GIT_HEADS_FEATURE_LEVEL, INFORMED_NODES_FEATURE_LEVEL,
     RETENTION_FEATURE_LEVEL, SHARED_QUOTA_FEATURE_LEVEL, STAGING_FEATURE_LEVEL,
@@ -663,6 +666,9 @@ pub struct TokenRecord {
     pub description: Bytes,
 }
 
+/// From this level on, a policy is stored with the fact that its inputs existed when it landed.
+pub const CHECKED_INPUTS_FEATURE_LEVEL: u32 = 7;
+
 /// What a changeset makes of one folder's policy.
 #[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
 pub struct PolicyEdit {
@@ -679,4 +685,7 @@ pub struct PolicyEdit {
     /// An administrator has no share.
     #[n(3)]
     pub writer: Option<String>,
+    /// Set if the policy has `inputs`, and each was found to exist. It needs [`CHECKED_INPUTS_FEATURE_LEVEL`].
+    #[n(4)]
+    pub has_checked_inputs: Option<bool>,
 }

@@ -47,9 +47,10 @@ pub(crate) fn apply(state: &mut Transaction<'_>, command: DraftCommand) -> io::R
     if state.get(Table::History, &refusal_key)?.is_some() {
         return Ok(Err(Refusal::DraftChanged));
     }
-    if let Err(refusal) =
-        check(&state.info, existing.as_ref(), &actor, is_by_administrator.is_some(), &operation)
-    {
+    let may_end_submit =
+        existing.as_ref().map_or(Ok(true), |it| may_end_submit(state, it, &actor))?;
+    let rights = Rights { may_end_submit, is_administrator: is_by_administrator.is_some() };
+    if let Err(refusal) = check(&state.info, existing.as_ref(), &actor, rights, &operation) {
         return Ok(Err(refusal));
     }
     if let DraftOperation::Save(new) = &operation
@@ -162,12 +163,35 @@ fn is_late_review(
     Ok(record.state != DraftState::Open || newest.is_some_and(|it| state.info.has_expired(it.week)))
 }
 
+/// From this level on, only a draft's first author is in charge of it. Before, every author was.
+const ONE_OWNER_FEATURE_LEVEL: u32 = 7;
+
+/// What the actor of a command may do to its draft.
+struct Rights {
+    may_end_submit: bool,
+    is_administrator: bool,
+}
+
+fn may_end_submit(
+    state: &Transaction<'_>,
+    record: &DraftRecord,
+    actor: &Actor,
+) -> io::Result<bool> {
+    if !record.has_submit_of_another(actor) {
+        return Ok(true);
+    }
+    match state.info.feature_level >= ONE_OWNER_FEATURE_LEVEL {
+        true => record.is_owned_by(state, actor),
+        false => Ok(record.has_author(actor)),
+    }
+}
+
 /// Decides whether an operation is out of date. Nothing has been written yet.
 fn check(
     info: &StateInfo,
     record: Option<&DraftRecord>,
     actor: &Actor,
-    is_by_administrator: bool,
+    rights: Rights,
     operation: &DraftOperation,
 ) -> Result<(), Refusal> {
     let newest = record.map(DraftRecord::newest);
@@ -178,11 +202,11 @@ fn check(
         }
         DraftOperation::Save(new) => {
             let entry = record.and_then(|record| record.entry.as_ref());
-            let may_end_submit = info.feature_level < UNDISTURBED_SUBMITS_FEATURE_LEVEL
-                || record.is_none_or(|record| record.may_cancel_submit(actor, false));
+            let may_end_submit =
+                info.feature_level < UNDISTURBED_SUBMITS_FEATURE_LEVEL || rights.may_end_submit;
             let may_save = may_end_submit
                 && entry.is_none_or(|entry| entry.submitter.person() == actor.person())
-                || is_by_administrator
+                || rights.is_administrator
                 || new.for_submit.is_some();
             may_save
                 && new.previous == newest
@@ -193,8 +217,7 @@ fn check(
             record.is_some_and(|record| record.revision == *revision && record.waiting.is_some())
         }
         DraftOperation::Wait { submit, .. }
-            if is_strict(info)
-                && record.is_some_and(|it| !it.may_cancel_submit(actor, submit.is_full_admin)) =>
+            if is_strict(info) && !rights.may_end_submit && !submit.is_full_admin =>
         {
             false
         }
@@ -276,28 +299,16 @@ impl<'a, 'b> Edit<'a, 'b> {
                 self.note_token(None, vote == Vote::Approve);
                 self.emit(version, DraftEventKind::Voted { vote });
             }
-            DraftOperation::Check { version, result, is_required }
-                if let Revision::Candidate(number) = result.at =>
-            {
-                let is_first =
-                    is_required && self.report_on_candidate(number, version, result.clone());
-                self.emit_with(version, DraftEventKind::Checked(result), is_first);
-            }
-            DraftOperation::Check { version, result, .. } => {
-                let checks = &mut self.record.checks;
-                let earlier =
-                    checks.iter().position(|it| is_same_check(it, &self.actor, &result.name));
-                // A slow run on an old version must not replace the result for a newer version.
-                if earlier.is_none_or(|at| checks[at].version <= version) {
-                    earlier.map(|at| checks.remove(at));
-                    checks.push(CheckReport {
-                        actor: self.actor.clone(),
-                        result: result.clone(),
-                        version,
-                    });
-                    self.note_token(Some(result.name.clone()), result.passed);
+            DraftOperation::Check { version, result, is_required, full_name } => {
+                let (actor, event) = (self.actor.clone(), DraftEventKind::Checked(result.clone()));
+                let report = CheckReport { actor, result, version, full_name };
+                if let Revision::Candidate(number) = report.result.at {
+                    let is_first = is_required && self.report_on_candidate(number, report);
+                    self.emit_with(version, event, is_first);
+                } else {
+                    self.report_on_version(report);
+                    self.emit(version, event);
                 }
-                self.emit(version, DraftEventKind::Checked(result));
             }
             DraftOperation::StartCheck { version, run, .. } => {
                 self.emit(version, DraftEventKind::CheckStarted(run));
@@ -357,6 +368,16 @@ impl<'a, 'b> Edit<'a, 'b> {
         }
         self.record.revision += 1;
         Ok(())
+    }
+
+    fn report_on_version(&mut self, report: CheckReport) {
+        let is_same = |old: &CheckReport| is_same_check(old, &report);
+        // A slow run on an old version must not replace the result for a newer version.
+        if !self.record.checks.iter().any(|old| is_same(old) && old.version > report.version) {
+            self.record.checks.retain(|old| !is_same(old));
+            self.note_token(Some(report.result.name.clone()), report.result.passed);
+            self.record.checks.push(report);
+        }
     }
 
     fn raise_week(&mut self, number: VersionNumber, week: Week) -> io::Result<()> {

@@ -45,6 +45,9 @@ impl DraftCommand {
                 QUEUE_FEATURE_LEVEL
             }
             DraftOperation::Save(new) if new.for_submit.is_some() => QUEUE_FEATURE_LEVEL,
+            DraftOperation::Check { full_name: Some(_), .. } => {
+                crate::FULL_CHECK_NAMES_FEATURE_LEVEL
+            }
             DraftOperation::Check { result, .. }
                 if result.guard.is_some() || result.at.version().is_none() =>
             {

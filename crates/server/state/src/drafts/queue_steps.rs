@@ -1,8 +1,6 @@
 //! Applies the steps of the merge queue, and results on its candidates.
 
-use trunkline_model::{
-    Candidate, CandidateNumber, CheckReport, CheckResult, DraftEventKind, Revision, VersionNumber,
-};
+use trunkline_model::{Candidate, CandidateNumber, CheckReport, DraftEventKind, Revision};
 
 use super::apply::Edit;
 use super::numbering::skip_ahead;
@@ -72,13 +70,12 @@ impl Edit<'_, '_> {
     pub(super) fn report_on_candidate(
         &mut self,
         number: CandidateNumber,
-        version: VersionNumber,
-        result: CheckResult,
+        report: CheckReport,
     ) -> bool {
-        let is_same = |old: &CheckReport| is_same_check(old, &self.actor, &result.name);
+        let is_same = |old: &CheckReport| is_same_check(old, &report);
         let kept = self.record.candidate_checks().find(|old| is_same(old)).map(|old| old.result.at);
         let newest = self.record.entry.as_ref().and_then(|entry| entry.candidate);
-        let is_rerun = kept == Some(result.at);
+        let is_rerun = kept == Some(report.result.at);
         let is_newest_outside = newest.is_none()
             && self.record.waiting.is_some()
             && !matches!(kept, Some(Revision::Candidate(kept)) if kept > number);
@@ -88,7 +85,6 @@ impl Edit<'_, '_> {
         let Some(token) = self.token.clone().filter(|_| counts) else { return false };
         let reports = self.record.candidate_reports.get_or_insert_default();
         reports.retain(|old| !is_same(&old.report));
-        let report = CheckReport { actor: self.actor.clone(), result, version };
         reports.push(CandidateReport { report, token });
         !is_rerun
     }

@@ -80,7 +80,12 @@ pub(crate) fn restore(state: &mut Transaction<'_>, entry: DraftHistoryEntry) -> 
                 edit.emit_with(version, DraftEventKind::Checked(result), true);
             }
             (DraftEventKind::Checked(result), _) => {
-                edit.perform(DraftOperation::Check { version, result, is_required: true })?;
+                edit.perform(DraftOperation::Check {
+                    version,
+                    result,
+                    is_required: true,
+                    full_name: None,
+                })?;
             }
             (DraftEventKind::Candidate(candidate), _) => edit.add_candidate(candidate),
             (DraftEventKind::Run { run, at: Revision::Draft(_) }, _) => {

@@ -108,8 +108,10 @@ pub(super) fn check_room(
                 (names, own_share, Some(own_bytes_max.saturating_sub(comment_bytes)))
             }
         }
-        DraftOperation::Check { result, is_required, .. } => {
-            let is_new = !record.checks.iter().any(|it| is_same_check(it, actor, &result.name));
+        DraftOperation::Check { version, result, is_required, full_name } => {
+            let (result, full_name) = (result.clone(), full_name.clone());
+            let report = CheckReport { actor: actor.clone(), result, version: *version, full_name };
+            let is_new = !record.checks.iter().any(|old| is_same_check(old, &report));
             let names = if is_new { record.checks.len() } else { 0 };
             if !*is_required {
                 (names, own_share, Some(own_bytes_max))
@@ -146,6 +148,9 @@ pub(super) fn check_room(
     if is_full || has_used_own_room { Err(Refusal::DraftFull) } else { Ok(()) }
 }
 
-pub(super) fn is_same_check(report: &CheckReport, reporter: &Actor, name: &str) -> bool {
-    report.actor.name == reporter.name && report.result.name == name
+/// A check's name in events changes when other policies begin or cease to define that name.
+pub(super) fn is_same_check(one: &CheckReport, other: &CheckReport) -> bool {
+    one.actor.name == other.actor.name
+        && (one.result.name == other.result.name
+            || one.full_name.is_some() && one.full_name == other.full_name)
 }

@@ -262,10 +262,15 @@ impl DraftRecord {
         actor.names().any(|name| self.authors.contains(name))
     }
 
-    /// Only the submitter, an author or an administrator may end a waiting submit.
-    pub fn may_cancel_submit(&self, actor: &Actor, is_full_admin: bool) -> bool {
-        let is_submitter = |it: &WaitingSubmit| it.actor.person() == actor.person();
-        is_full_admin || self.has_author(actor) || self.waiting.as_ref().is_none_or(is_submitter)
+    /// Whether the actor is the person who saved the first version, or one of that person's agents.
+    pub fn is_owned_by(&self, tables: &dyn Tables, actor: &Actor) -> io::Result<bool> {
+        let first = read_version(tables, self.versions[0])?;
+        Ok(first.is_some_and(|first| first.actor.person() == actor.person()))
+    }
+
+    /// Whether a submit waits that neither the actor's person nor one of their agents has made.
+    pub fn has_submit_of_another(&self, actor: &Actor) -> bool {
+        self.waiting.as_ref().is_some_and(|submit| submit.actor.person() != actor.person())
     }
 
     /// The names under which a block may still stand. Only the policy can tell whether that block counts.

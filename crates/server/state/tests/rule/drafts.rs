@@ -32,7 +32,13 @@ fn policy_edit(trunk: &Trunk, id: &str, folder: &str) -> Proposal {
 
 fn policy_edit_by(writer: Option<&str>, trunk: &Trunk, id: &str, folder: &str) -> Proposal {
     let (text, writer) = (Some(id.into()), writer.map(String::from));
-    let edit = PolicyEdit { folder: path(folder), text, is_imported: false, writer };
+    let edit = PolicyEdit {
+        folder: path(folder),
+        text,
+        is_imported: false,
+        writer,
+        has_checked_inputs: None,
+    };
     let mut header = header(id);
     header.extensions.insert(Extensions::POLICY_EDITS, PolicyEdit::encode_all(vec![edit]));
     let list = changes(format!("{folder}/POLICY").trim_start_matches('/'));
@@ -440,7 +446,7 @@ fn a_stranger_cannot_fill_a_draft_with_the_checks_of_their_own_policy() {
     let report = |name: String| {
         let (version, at) = (VersionNumber(2), Revision::Draft(VersionNumber(2)));
         let result = CheckResult { name, at, passed: true, link: None, guard: None };
-        DraftOperation::Check { version, result, is_required: true }
+        DraftOperation::Check { version, result, is_required: true, full_name: None }
     };
     let request = |n: u32| DraftOperation::RequestChecks {
         reporters: None,

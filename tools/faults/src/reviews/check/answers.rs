@@ -191,7 +191,7 @@ impl Judge<'_> {
         require(is_due, Promise::Submits, || "no submit of somebody else waited".into())
     }
 
-    /// Whether, at some moment of a request, its caller was no author of a draft, and could not cancel the
+    /// Whether, at some moment of a request, its caller was not the first author of a draft, and could not cancel the
     /// waiting submit of that draft or of one above it. The refusal must name that very submit.
     fn is_protected(&self, event: &Event, by: &str, id: &str, refusal: &Refusal) -> bool {
         // A draft that has landed gets no new version, and so ends no submit.
@@ -203,8 +203,9 @@ impl Judge<'_> {
         };
         let (model, first) = (self.model, self.feed_lengths.at_least(event.sent_us));
         let last = self.feed_lengths.at_most(event.answered_us());
-        let is_author = |id, moment| {
-            model.authors(id, model.newest(id, moment).unwrap_or(0)).contains(person(by))
+        let is_first_author = |id| {
+            let first = model.events_until(id, u64::MAX).find(|it| it.kind == "saved");
+            first.is_some_and(|first| person(&first.by) == person(by))
         };
         model.events.keys().any(|top| {
             let later = model.events_until(top, last).map(|it| it.event).filter(|it| *it > first);
@@ -212,8 +213,8 @@ impl Judge<'_> {
                 model.chain(model.newest(top, moment)).any(|(_, version)| version.id == id)
                     && waiting_submit(model, top, moment)
                         .is_some_and(|it| person(&it.by) != person(by) && names(&it.by, top))
-                    && !is_author(id, moment)
-                    && !is_author(top, moment)
+                    && !is_first_author(id)
+                    && !is_first_author(top)
             })
         })
     }

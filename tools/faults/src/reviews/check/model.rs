@@ -239,9 +239,11 @@ impl<'a> Model<'a> {
                 .filter(|it| rule.owners.is_empty() || rule.owners.contains(&*it.by))
                 .filter(|it| (self.approvable_since(number, path)..=number).contains(&it.version.0))
                 .map(|it| person(&it.by));
-            let has_passed = |(name, by): &(&str, &str)| {
-                let results = of_kind("checked")
-                    .filter(|it| it.name.as_deref() == Some(name) && it.by == *by);
+            let has_passed = |(name, by): &(String, &str)| {
+                // A result's tag ends with the full name that was sent.
+                let sent_name = |it: &'a FeedEvent| Some(it.text.as_ref()?.split_once('=')?.1);
+                let results =
+                    of_kind("checked").filter(|it| sent_name(it) == Some(name) && it.by == *by);
                 let decisive = results.max_by_key(|it| (it.version.0, it.event));
                 decisive.is_some_and(|it| {
                     self.inherits_results(it.version.0, number) && it.passed == Some(true)

@@ -32,8 +32,8 @@ pub struct Rule<'a> {
     pub approvals: usize,
     pub direct: BTreeSet<&'a str>,
     pub file_bytes_max: Option<u64>,
-    /// Each check, with the name that may report it.
-    pub checks: BTreeSet<(&'a str, &'a str)>,
+    /// Each check's full name, with the name that may report it.
+    pub checks: BTreeSet<(String, &'a str)>,
 }
 
 /// The folder that a `POLICY` file governs, if the path is such a file.
@@ -57,13 +57,14 @@ fn rule<'a>(policies: &Policies<'a>, place: &str) -> Rule<'a> {
     };
     let (mut rule, mut approvals) = (Rule::default(), None);
     // A folder sorts before the folders beneath it.
-    for (_, policy) in policies.iter().filter(|(folder, _)| place.starts_with(**folder)) {
+    for (folder, policy) in policies.iter().filter(|(folder, _)| place.starts_with(**folder)) {
         if policy.inherit == Some(false) {
             (rule.owners, rule.direct, approvals) = Default::default();
         }
         rule.owners.extend(policy.owners.iter().flat_map(members).map(String::as_str));
         rule.direct.extend(policy.direct.iter().flat_map(members).map(String::as_str));
-        rule.checks.extend(policy.check.iter().map(|(name, it)| (name.as_str(), it.by.as_str())));
+        let full_name = |name| format!("{}:{name}", folder.trim_end_matches('/'));
+        rule.checks.extend(policy.check.iter().map(|(name, it)| (full_name(name), it.by.as_str())));
         rule.file_bytes_max = policy.max_file_bytes.or(rule.file_bytes_max);
         approvals = policy.approvals.or(approvals);
     }

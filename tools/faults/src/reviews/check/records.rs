@@ -92,8 +92,11 @@ fn has_caused(operation: &Operation, event: &FeedEvent) -> bool {
             event.version.0 == *version && (event.kind == "commented" || event.vote == *vote)
         }
         Request::Check { name, version, passed, .. } => {
-            (event.name.as_ref(), event.version.0, event.passed)
-                == (Some(name), *version, Some(*passed))
+            // Clients send full names, and an event has the bare name if only one policy defines it.
+            let names = [Some(name.as_str()), name.split_once(':').map(|(_, bare)| bare)];
+            event.name.is_some()
+                && names.contains(&event.name.as_deref())
+                && (event.version.0, event.passed) == (*version, Some(*passed))
         }
         _ => false,
     };

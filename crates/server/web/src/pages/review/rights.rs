@@ -17,7 +17,7 @@ impl Rights {
         let caller = repo.context().caller();
         let (actor, is_admin) = (caller.actor(), caller.grant.is_full_admin());
         let is_submitter = draft.waiting.as_ref().is_some_and(|it| it.person() == actor.person());
-        let may_abandon = is_admin || actor.names().any(|name| draft.authors.contains(name));
+        let may_abandon = is_admin || draft.versions[0].actor.person() == actor.person();
         let may_cancel = may_abandon || is_submitter;
         let may_submit = may_touch_all_files(repo, draft).await?;
         let may_replace = match draft.queue {
