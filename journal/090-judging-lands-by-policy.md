@@ -7,6 +7,7 @@
 - The state machine refuses the entry if a policy that concerns the land has changed since that version. It remembers the folders of the last 1,024 changes for that. The proposer then judges again, up to eight times.
 - An entry that names no version is accepted until the first policy lands, and refused from then on.
 - A `POLICY` file that landed below feature level 2 is an ordinary file until it lands again.
+- [Only an administrator](528-the-authors-of-a-land.md) adds the first policy.
 
 ## The problem
 

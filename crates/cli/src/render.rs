@@ -59,13 +59,13 @@ pub fn time(time: Timestamp) -> String {
 /// Formats a landed change as one line. `branch` is the one whose history is being read.
 pub fn summary_line(summary: &Summary, branch: Option<&RefName>) -> impl Display {
     let Summary { seq, header, .. } = summary;
-    let name = header.author_name();
+    let name = header.author_names();
     let subject = harmless(header.message.lines().next().unwrap_or_default());
     let (seq, when) = (
         style(NamedRevision::new(*seq, branch).text()).yellow().bold(),
         style(time(header.time)).cyan(),
     );
-    format!("{seq}  {when}  {}  {subject}", style(harmless(name)).green())
+    format!("{seq}  {when}  {}  {subject}", style(harmless(&name)).green())
 }
 
 /// A landed change as JSON, without its files.
@@ -81,6 +81,9 @@ pub fn summary_json(summary: &Summary, branch: Option<&RefName>) -> Value {
         "message": header.message,
         "change_count": change_count,
     });
+    if !header.co_authors().is_empty() {
+        body["co_authors"] = header.co_authors().into();
+    }
     if let Some(reason) = header.extensions.text(trunkline_model::Extensions::POLICY_OVERRIDE) {
         body["override"] = reason.into();
     }

@@ -15,7 +15,7 @@ from urllib.parse import quote
 from client import UNDECIDED
 from harness import each, files_in, need
 from operations import Operations
-from record import content_id, now
+from record import content_id, now, saved_message
 from rig import Rig
 from scenarios.actor import Actor
 
@@ -207,7 +207,7 @@ class Workload(Actor):
 
         def land(number: int) -> dict:
             changeset = self.must(f"/v1/changeset/{quote(prefix, safe='')}{number}")
-            return changeset | {"message": changeset["message"].strip(), "tree": self.ids(self.tree(f"{prefix}{number}"))}
+            return changeset | {"message": saved_message(changeset), "tree": self.ids(self.tree(f"{prefix}{number}"))}
 
         return each(land, range(1, head + 1), 4)
 

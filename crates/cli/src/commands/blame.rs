@@ -6,7 +6,7 @@ use futures::TryStreamExt;
 use serde_json::{Value, json};
 use trunkline_client::Client;
 use trunkline_model::{Layer, RefName, RepoPath, Seq};
-use trunkline_protocol::{Blame, BlameRequest, Error, NewChangeset, Summary};
+use trunkline_protocol::{Blame, BlameRequest, Error, MissingVersion, NewChangeset, Summary};
 use trunkline_working_copy::{LineSource, LocalWriter, WorkingCopyHost, short_id};
 
 use crate::context::Context;
@@ -20,6 +20,7 @@ use crate::working_copy::{CurrentWorkingCopy, commit_json, locate};
 ///
 /// In a working copy, this shows the file as it is there, with your local commits and uncommitted
 /// edits. Elsewhere it shows the file at the head. Blame follows the file across renames.
+/// A land with a `?` may have got its lines from an earlier version that is purged or too large.
 #[derive(clap::Args)]
 pub struct Args {
     /// The file. In a working copy the path is relative to the current folder; elsewhere it starts
@@ -36,6 +37,7 @@ struct BlamedFile {
     writers: Vec<Writer>,
     /// Newest first.
     lands: Vec<Summary>,
+    missing_versions: Vec<MissingVersion>,
     commits: Vec<NewChangeset>,
     /// The draft or the candidate that is checked out.
     layer: Option<Layer>,
@@ -63,6 +65,10 @@ pub fn run(context: &Context, Args { path, at }: Args) -> Result {
             .hint("`trunkline log PATH` lists its lands"));
     }
     let branch = context.branch_of(file.lands.first().map_or(Seq::ZERO, |newest| newest.seq))?;
+    let name = |seq| NamedRevision::new(seq, branch.as_ref()).text();
+    if let Some(warning) = MissingVersion::describe(&file.missing_versions, name) {
+        context.ui.note(format_args!("warning: {warning}"));
+    }
     match context.ui.is_json() {
         true => context.ui.json(&file.to_json(branch.as_ref())),
         false => print(context, &file, branch.as_ref()),
@@ -70,11 +76,12 @@ pub fn run(context: &Context, Args { path, at }: Args) -> Result {
 }
 
 async fn blame_landed_file(client: &Client, at: Seq, path: &RepoPath) -> Result<BlamedFile> {
-    let Blame { file, lines, lands } =
+    let Blame { file, lines, lands, missing_versions } =
         client.blame(BlameRequest { at, path: path.clone() }).await?;
     let text = client.read_file(file).try_collect::<Vec<_>>().await?.concat();
     let writers = lines.into_iter().map(Writer::Land).collect();
-    Ok(BlamedFile { text, writers, lands, ..BlamedFile::default() })
+    let missing_versions = missing_versions.unwrap_or_default();
+    Ok(BlamedFile { text, writers, lands, missing_versions, ..BlamedFile::default() })
 }
 
 fn blame_working_file(
@@ -102,11 +109,13 @@ fn blame_working_file(
     let writers = writers.ok_or_else(|| CommandError::failed("the blame has too few lines"))?;
     let used = HashSet::<_>::from_iter(writers.iter().copied());
     landed.lands.retain(|land| used.contains(&Writer::Land(land.seq)));
+    landed.missing_versions.retain(|version| used.contains(&Writer::Land(version.counted_as)));
     let commits = working_copy.applied_commits().to_vec();
     Ok(BlamedFile {
         text,
         writers,
         lands: landed.lands,
+        missing_versions: landed.missing_versions,
         commits,
         layer: working_copy.origin().draft,
     })
@@ -118,6 +127,11 @@ impl BlamedFile {
         texts.map(|line| line.strip_suffix(b"\n").unwrap_or(line)).zip(&self.writers)
     }
 
+    /// The lands whose lines a missing version may have written.
+    fn doubtful_lands(&self) -> HashSet<Seq> {
+        self.missing_versions.iter().map(|version| version.counted_as).collect()
+    }
+
     /// The local commits that wrote a line, with their indexes.
     fn writing_commits(&self) -> impl Iterator<Item = (usize, &NewChangeset)> {
         let commits = self.commits.iter().enumerate().rev();
@@ -127,9 +141,13 @@ impl BlamedFile {
 
     /// A line that has not landed has a `seq` of null, and names its local commit if it has one.
     fn to_json(&self, branch: Option<&RefName>) -> Value {
+        let doubtful = self.doubtful_lands();
         let line = |(text, writer): (_, &Writer)| {
             let mut line = named("text", text);
             if let Writer::Land(seq) = writer {
+                if doubtful.contains(seq) {
+                    line["may_be_older"] = true.into();
+                }
                 return NamedRevision::new(*seq, branch).add_to(line);
             }
             line["seq"] = Value::Null;
@@ -140,20 +158,29 @@ impl BlamedFile {
             }
             line
         };
-        json!({
+        let mut body = json!({
             "lines": self.lines().map(line).collect::<Value>(),
             "lands": self.lands.iter().map(|land| summary_json(land, branch)).collect::<Value>(),
             "commits": self.writing_commits().map(|(_, it)| commit_json(it)).collect::<Value>(),
-        })
+        });
+        if !self.missing_versions.is_empty() {
+            let describe = |version: &MissingVersion| {
+                NamedRevision::new(version.seq, branch).add_to(json!({"cause": version.cause()}))
+            };
+            body["missing_versions"] = self.missing_versions.iter().map(describe).collect();
+        }
+        body
     }
 }
 
 fn print(context: &Context, file: &BlamedFile, branch: Option<&RefName>) -> Result {
-    let mut columns = HashMap::new();
+    let (mut columns, doubtful) = (HashMap::new(), file.doubtful_lands());
     for Summary { seq, header, .. } in &file.lands {
         let day = render::time(header.time).split(' ').next().unwrap_or_default().to_owned();
-        let name = harmless(header.author_name()).into_owned();
-        columns.insert(Writer::Land(*seq), [NamedRevision::new(*seq, branch).text(), day, name]);
+        let name = harmless(&header.author_names()).into_owned();
+        let mark = if doubtful.contains(seq) { "?" } else { "" };
+        let id = format!("{mark}{}", NamedRevision::new(*seq, branch).text());
+        columns.insert(Writer::Land(*seq), [id, day, name]);
     }
     for (index, commit) in file.writing_commits() {
         columns.insert(

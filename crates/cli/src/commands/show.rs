@@ -226,6 +226,7 @@ pub fn header_lines(
         format!("Change id: {}", harmless(header.change_id.as_str())),
         format!("Author:    {}", harmless(&header.author)),
     ];
+    lines.extend(header.co_authors().into_iter().map(|it| format!("Co-author: {}", harmless(it))));
     if header.landed_by != header.author {
         lines.push(format!("Landed by: {}", harmless(&header.landed_by)));
     }

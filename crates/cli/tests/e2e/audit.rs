@@ -30,7 +30,7 @@ fn every_replica_tells_administrators_who_did_what() {
     let follower = Running::start(&mut cluster.trunkline("audit --json --follow"));
     let (token, serial) = cluster.created_token("--name ada --role admin --path app");
     let ada = Person { cluster: &cluster, token };
-    ada.land("rules", &[("app/POLICY", "owners = ['ada']")]).ok();
+    Person::admin(&cluster).land("rules", &[("app/POLICY", "owners = ['ada']")]).ok();
     Person::admin(&cluster).land_with("fix", &[("app/a", "a")], json!({"override": "outage"})).ok();
     let refusal = cluster.run(&format!("audit --token {}", ada.token)).to_string();
     assert!(refusal.contains("use an admin token with no path limit"), "{refusal}");
@@ -60,7 +60,7 @@ fn every_replica_tells_administrators_who_did_what() {
     {"acts_for":null,"by":"admin","event":3,"kind":"token_created","name":"search:search-1","offline":false,"paths":[],"role":"read","serial":0}
     {"acts_for":null,"by":"admin","event":4,"kind":"token_created","name":"web","offline":false,"paths":[],"role":"read","serial":0}
     {"acts_for":null,"by":"admin","event":5,"kind":"token_created","name":"ada","offline":false,"paths":["app"],"role":"admin","serial":1}
-    {"at":"1","by":"ada","event":6,"folders":["app"],"kind":"policy_changed"}
+    {"at":"1","by":"admin","event":6,"folders":["app"],"kind":"policy_changed"}
     {"at":"2","by":"admin","event":7,"kind":"policy_overridden","reason":"outage"}
     {"at":"2","by":"admin","event":8,"kind":"branch_created","name":"stable"}
     {"by":"admin","event":9,"kind":"branch_closed","name":"stable"}

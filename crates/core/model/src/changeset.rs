@@ -39,9 +39,8 @@ pub struct Header {
     /// The writer's name for the change.
     #[n(0)]
     pub change_id: ChangeId,
-    /// Who wrote the change. This equals `landed_by`, unless an administrator imported the change, or
-    /// an administrator who is limited to paths created the author's token, or somebody else
-    /// submitted the author's draft.
+    /// Who wrote the change, by the name that policies know. For a draft, that is who saved it last.
+    /// An administrator's import may name anybody.
     #[n(1)]
     pub author: String,
     /// The name on the token that landed it, or that of the limited administrator who created the token.
@@ -81,6 +80,8 @@ impl Extensions {
     pub const MERGED_COMMITS: u32 = 4;
     /// The length of those short ids.
     pub const SHORT_ID_DIGITS: usize = 16;
+    /// Of a submit: the draft's other authors, one on each line. Only a replica sets this field.
+    pub const CO_AUTHORS: u32 = 5;
 
     /// Whether there is no field.
     pub fn is_empty(&self) -> bool {
@@ -118,6 +119,17 @@ impl Header {
     /// The author without the address that Git adds.
     pub fn author_name(&self) -> &str {
         self.author.split_once(" <").map_or(&self.author, |(name, _)| name)
+    }
+
+    /// The other authors of the draft that has landed, in the order of their first saves.
+    pub fn co_authors(&self) -> Vec<&str> {
+        let names = self.extensions.get(Extensions::CO_AUTHORS).unwrap_or_default();
+        str::from_utf8(names).unwrap_or_default().lines().collect()
+    }
+
+    /// The names of the co-authors and then of the author, as one text for people.
+    pub fn author_names(&self) -> String {
+        [self.co_authors(), vec![self.author_name()]].concat().join(", ")
     }
 
     /// The id that the changeset has on top of `parent`. The files enter the id by their digest, so

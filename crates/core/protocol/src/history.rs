@@ -49,4 +49,44 @@ pub struct Blame {
     /// The lands that `lines` names, newest first.
     #[n(2)]
     pub lands: Vec<Summary>,
+    /// The unreadable versions that may have written some of the lines, newest first.
+    #[n(3)]
+    pub missing_versions: Option<Vec<MissingVersion>>,
+}
+
+/// A version of a file that blame cannot read.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Encode, Decode)]
+pub struct MissingVersion {
+    /// The land that wrote it.
+    #[n(0)]
+    pub seq: Seq,
+    /// The next land with a readable version. Each line that names this land may be from the missing version.
+    #[n(1)]
+    pub counted_as: Seq,
+    /// Whether an administrator has purged it. Otherwise it is too large.
+    #[n(2)]
+    pub is_purged: bool,
+}
+
+impl MissingVersion {
+    /// Why it is missing, as a word for programs.
+    pub fn cause(&self) -> &'static str {
+        if self.is_purged { "purged" } else { "too_large" }
+    }
+
+    /// One sentence for people about some missing versions. `name` gives the text for a land's number.
+    pub fn describe(missing: &[Self], name: impl Fn(Seq) -> String) -> Option<String> {
+        let (newest, older) = missing.split_first()?;
+        let cause = if newest.is_purged { "has been purged" } else { "is too large to compare" };
+        let others = match older.len() {
+            0 => String::new(),
+            1 => ", and 1 older version is missing too".to_owned(),
+            count => format!(", and {count} older versions are missing too"),
+        };
+        Some(format!(
+            "a version of this file is missing: that of land {} {cause}{others}, so the lines that \
+             are marked with `?` may be older than the land that they name",
+            name(newest.seq)
+        ))
+    }
 }

@@ -52,7 +52,7 @@ pub use git_head::GitHeadOffer;
 pub use git_index::{
     GitIndexPage, GitIndexReply, GitIndexRequest, IndexedCommit, LayerObject, LayerRole,
 };
-pub use history::{Blame, BlameRequest, PathRevision};
+pub use history::{Blame, BlameRequest, MissingVersion, PathRevision};
 pub use history_name::HistoryName;
 pub use hook::{FeedPosition, Hook, HookChange, HookList, HookProgress, HookSettings};
 pub use land::{Authorship, LandRequest, NewChangeset};

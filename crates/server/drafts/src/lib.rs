@@ -7,6 +7,7 @@
 //! Each kind of request has a file. Every request about a draft first confirms that its host is
 //! current, so its answer covers every record that was acknowledged before, on any node.
 
+mod authorship;
 mod base_tree;
 mod blocks;
 mod cancel;

@@ -28,6 +28,7 @@ use trunkline_state::{
     disk_error, find_change, refusal_error,
 };
 
+use crate::authorship::name_authors;
 use crate::blocks::{follow_renamed_blockers, unknown_blockers};
 use crate::conditions::validate_conditions;
 use crate::contents::read_blobs;
@@ -225,7 +226,7 @@ impl PolicyGate {
             header.extensions.insert(Extensions::POLICY_OVERRIDE, reason.clone().into_bytes());
         }
         if let Some(Subject::Draft(draft)) = self.subjects.get(at) {
-            header.author.clone_from(&draft.saved_by.name);
+            name_authors(&mut header, &draft.record.authors, &draft.saved_by);
         }
         Ok(header)
     }

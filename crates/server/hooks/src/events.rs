@@ -94,7 +94,7 @@ impl EventReader<'_> {
             self.changed_paths(land.change_count, |path| land.first_changes_under(tables, path))?;
         let Some(paths) = paths else { return Ok(None) };
         let (header, branch) = (land.header, branch_name(tables, seq.branch())?);
-        let data = json!({
+        let mut data = json!({
             "seq": seq,
             "change_id": header.change_id,
             "author": header.author,
@@ -104,6 +104,9 @@ impl EventReader<'_> {
             "paths": paths,
             "ref": format!("refs/heads/{}", branch.as_ref().map_or("main", RefName::as_str)),
         });
+        if !header.co_authors().is_empty() {
+            data["co_authors"] = header.co_authors().into();
+        }
         let data = with_revision(data, seq.into(), branch.as_ref());
         Ok(Some(Event { kind: "landed".into(), time: header.time, data }))
     }

@@ -3,6 +3,8 @@
 
 const REFRESH_MS = 1000;
 const TIMEOUT_MS = 15000;
+const DOUBLE_CLICK_MS = 500;
+const DOUBLE_CLICK_PIXELS = 8;
 const WRITE_KEY = "trunkline-write-key";
 const PENDING_SIGN_IN = "trunkline-pending-sign-in";
 const SESSION_END = "trunkline-session-end";
@@ -176,6 +178,25 @@ async function send(form, button) {
   form.ariaBusy = null;
 }
 
+// A button's answer can put another button under the pointer, even its opposite, before the second click of a
+// double click arrives. Browsers count the clicks of a mouse, also across pages, but not all count taps.
+let lastPress = null;
+function ignoreSecondClick(event) {
+  const { target, detail, timeStamp, screenX, screenY } = event;
+  if (detail === 0) return; // A key has caused this click.
+  const isButton = target.matches("form.write button");
+  const followsPress =
+    lastPress?.target.isConnected === false &&
+    timeStamp - lastPress.timeStamp < DOUBLE_CLICK_MS &&
+    Math.hypot(screenX - lastPress.screenX, screenY - lastPress.screenY) < DOUBLE_CLICK_PIXELS;
+  if (followsPress || (isButton && detail > 1)) {
+    event.preventDefault();
+    event.stopImmediatePropagation();
+  } else if (isButton) {
+    lastPress = { target, timeStamp, screenX, screenY };
+  }
+}
+
 // A token arrives in the fragment, which a browser sends to no server, and leaves the address at once.
 function takeToken() {
   const token = location.hash.match(/^#token=(.+)/)?.[1];
@@ -244,6 +265,7 @@ document.getElementById("sign-in")?.addEventListener("submit", (event) => {
 addEventListener("beforeunload", (event) => {
   if (typedFields().length) event.preventDefault();
 });
+addEventListener("click", ignoreSecondClick, { capture: true });
 addEventListener("click", ({ target }) => {
   if (target.matches("[data-line]")) openLineComment(target).elements.text.focus();
 });

@@ -86,8 +86,8 @@ fn navigation(section: Option<Section>) -> Markup {
 pub(crate) fn page(repo: &Repo, section: Section, title: &str, content: Markup) -> ApiResult {
     let bar = html! {
         (navigation(Some(section)))
-        form.who method="post" action="/sign-out" data-name=(repo.context().caller().grant.name) {
-            span { (text::subject(&repo.context().caller().grant.name)) }
+        form.who method="post" action="/sign-out" data-name=(repo.context().caller().actor().name) {
+            span { (text::subject(&repo.context().caller().actor().name)) }
             button { "Sign out" }
         }
     };

@@ -1,5 +1,6 @@
 //! Unmodified Git clients against the Git gateway of a real cluster.
 
+mod authors;
 mod behind;
 mod boundaries;
 mod change_ids;

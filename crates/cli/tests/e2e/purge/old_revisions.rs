@@ -107,10 +107,10 @@ fn diffs_blame_and_an_export_work_and_a_backout_is_refused() {
     for page in ["/v1/diff/2/3/", "/v1/blame/3/conf"] {
         assert_eq!(cluster.get("cache-1", page).status, 200, "{page}");
     }
-    let blame = cluster.run("blame conf").ok();
+    let blame = cluster.run("blame conf").stdout();
     assert_eq!(
         Vec::from_iter(blame.lines().filter_map(|line| line.split_whitespace().next())),
-        ["1", "1", "3"]
+        ["1", "1", "?3"]
     );
     cluster.shell("git init -q copy; trunkline export git | git -C copy fast-import").ok();
     cluster.run("checkout work").ok();
@@ -118,6 +118,39 @@ fn diffs_blame_and_an_export_work_and_a_backout_is_refused() {
         cluster.expect_failure(&format!("cd work; trunkline {command}"), "has purged the content");
     }
     assert_eq!(cluster.shell("cd work; cat *; trunkline diff --stack").ok(), "a\nb\nc\nthree\n");
+}
+
+#[test]
+fn blame_says_which_lines_a_purged_version_may_have_written() {
+    let cluster = purged_after("trunkline blame conf");
+    let (admin, warning) = (Person::admin(&cluster), "that of land 2 has been purged");
+    let missing = json!([{"seq": 2, "cause": "purged"}]);
+    // The blame of land 4 goes on from the remembered blame of land 3.
+    admin.land("more", &[("conf", "a\nb\nc\nd\n")]).ok();
+    for at in [3, 4] {
+        let answer = admin.get(&format!("/v1/blame/{at}/conf")).ok();
+        assert_eq!(answer["missing_versions"], missing);
+        assert_eq!(answer["ranges"][0], json!({"line": 1, "count": 2, "seq": 1}));
+        assert_eq!(
+            answer["ranges"][1],
+            json!({"line": 3, "count": 1, "seq": 3, "may_be_older": true})
+        );
+        let page = String::from_utf8(cluster.get("cache-1", &format!("/blame/{at}/conf")).body);
+        assert!(page.unwrap().contains(warning));
+    }
+    for place in [".", "work"] {
+        let script =
+            format!("trunkline checkout work >/dev/null 2>&1; cd {place}; trunkline blame conf");
+        assert!(cluster.shell(&script).to_string().contains(warning), "in {place}");
+    }
+    let printed = cluster.run("blame conf --json").json();
+    assert_eq!(
+        (&printed["missing_versions"], &printed["lines"][2]["may_be_older"]),
+        (&missing, &json!(true))
+    );
+
+    admin.land("rewrite", &[("conf", "a\nd\n")]).ok();
+    assert_eq!(admin.get("/v1/blame/5/conf").ok().get("missing_versions"), None);
 }
 
 #[test]

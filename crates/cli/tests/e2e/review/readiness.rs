@@ -76,7 +76,11 @@ fn a_guard_may_name_an_absent_file_in_a_folder_with_brackets_and_is_then_never_t
     cluster.land("First", &[("app/[locale]/page", "")]);
     let at = ada.save("fix", &[("app/a", "")]);
     let report = |path: &str| {
-        ci.act("fix", "check", json!({"name": "app:test", "at": at, "passed": true, "guard": [path]}))
+        ci.act(
+            "fix",
+            "check",
+            json!({"name": "app:test", "at": at, "passed": true, "guard": [path]}),
+        )
     };
     report("app/[other]/new").refused(400, "invalid");
     report("app/[locale]/new").ok();

@@ -1,4 +1,4 @@
-//! Drafts, policies and waiting submits that release 0.2.0 has stored.
+//! Drafts, policies and waiting submits that earlier releases have stored.
 
 use serde_json::json;
 
@@ -57,4 +57,34 @@ fn a_delegated_token_that_was_revoked_before_the_upgrade_backs_no_draft() {
     assert!(is_ready(&cluster));
     Version::newest().take_over_everything(&mut cluster);
     wait_until("the approval is void", || !is_ready(&cluster));
+}
+
+#[test]
+fn a_stored_result_counts_only_if_one_policy_defines_its_name_and_a_stored_input_stays_unchecked() {
+    let Some(old) = Version::oldest() else { return };
+    let cluster = old.start_cluster("--replicas 1 --caches 1 --git-gateways 0");
+    let check = |name| format!("queue = true\ninputs = ['lbi']\ncheck.{name}.by = 'ci'");
+    let (test, lint) = (check("test"), check("lint"));
+    let files = [("app/POLICY", &*test), ("billing/POLICY", &test), ("web/POLICY", &lint)];
+    let team = crate::queue::Team::start(&cluster, &files);
+    let (ada, ci) = (&team.ada, Person::named(&cluster, "ci"));
+    for (id, name) in [("billing", "test"), ("web", "lint")] {
+        ci.check(id, name, &ada.save(id, &[(&format!("{id}/a"), "")]), true).ok();
+    }
+    team.land_outside(&[("lib/a", "")]);
+    team.enqueue(&["billing"]);
+    let first = team.candidate("billing");
+
+    cluster.stop("replica-1", rustix::process::Signal::TERM);
+    Version::newest().start_node(&cluster, "replica-1");
+    cluster.wait_for_newest_feature_level();
+    wait_until("the entry has a run under its full name", || {
+        let draft = ada.draft("billing");
+        draft["events"].as_array().unwrap().iter().any(|event| event["run"] == "billing:test")
+    });
+    ci.check("billing", "test", &first, true).refused(400, "invalid");
+    team.report("billing", true);
+    wait_until("the entry lands", || ada.draft("billing")["state"] == "landed");
+    // The result still counts, and the misspelt input still guards the whole tree.
+    assert_eq!(ada.submit("web").needs(), ["queue of  from "]);
 }

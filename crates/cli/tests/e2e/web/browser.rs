@@ -119,6 +119,21 @@ impl<'a> Browser<'a> {
         self.post(&(self.element(selector) + "/click"), json!({}));
     }
 
+    /// Clicks an element with a `mouse` or a `touch`, and the same spot again 300 ms later.
+    #[track_caller]
+    pub fn click_twice(&self, selector: &str, pointer: &str) {
+        let centre = self.eval(&format!(
+            "(it => (it.scrollIntoView(), it = it.getBoundingClientRect(), \
+             [it.x + 20, it.y + it.height / 2].map(Math.round)))(document.querySelector({selector:?}))"
+        ));
+        let [down, up] =
+            ["pointerDown", "pointerUp"].map(|kind| json!({"type": kind, "button": 0}));
+        let aim = json!({"type": "pointerMove", "x": centre[0], "y": centre[1]});
+        let steps = json!([aim, down, up, {"type": "pause", "duration": 300}, down, up]);
+        let device = json!({"type": "pointer", "id": pointer, "parameters": {"pointerType": pointer}, "actions": steps});
+        self.post("/actions", json!({"actions": [device]}));
+    }
+
     /// Signs in with another token, and waits until the page is shown again for `name`.
     pub fn sign_in(&self, token: &str, name: &str) {
         self.eval(&format!("location.hash = 'token={token}'"));

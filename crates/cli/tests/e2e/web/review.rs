@@ -484,3 +484,22 @@ fn the_review_of_an_expired_draft_is_still_shown() {
         page.contains("more than five weeks ago") && page.contains("This breaks the parser")
     });
 }
+
+#[test]
+fn the_second_click_of_a_double_click_does_nothing() {
+    let team = Team::start();
+    let ada = team.person("ada");
+    save(&ada, 1, changes("30"));
+    let Some(browser) = Browser::signed_in(&team.0) else { return };
+    browser.open("/review/d1");
+    browser.sign_in(&ada.token, "ada");
+    for (pointer, button, opposite) in [("mouse", "wait", "cancel"), ("touch", "cancel", "wait")] {
+        browser.eval(
+            "window.sent = 0, window.count ??= addEventListener('submit', () => sent++) ?? 1",
+        );
+        browser.click_twice(&format!("[value={button}]"), pointer);
+        browser.wait_for(&format!("[value={opposite}]"), "");
+        assert_eq!(browser.eval("sent"), 1, "with a {pointer}");
+        assert_eq!(team.draft()["waiting"].is_null(), button == "cancel");
+    }
+}

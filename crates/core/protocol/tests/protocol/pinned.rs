@@ -177,7 +177,10 @@ pub fn samples() -> Vec<Sample> {
             LandsByRequest { from: Seq(9), authors: vec!["ada".into()], limit: 10 },
         ),
         message("LandsByReply", Some(Vec::<Summary>::new())),
-        message("Blame", Blame { file, lines: vec![Seq(1)], lands: vec![summary()] }),
+        message(
+            "Blame",
+            Blame { file, lines: vec![Seq(1)], lands: vec![summary()], missing_versions: None },
+        ),
         message("BlameRequest", BlameRequest { at: Seq(1), path: path() }),
         message("ChangesCall", ChangesCall(Seq(1), path())),
         message("ChangesReply", Page { items: changes.to_vec(), next: Some(path()) }),

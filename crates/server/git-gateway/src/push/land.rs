@@ -177,9 +177,9 @@ impl PushInProgress<'_> {
         };
         // Any writer can use any change id. Believing this one would silently drop the commit.
         let land = summary(client, seq).await?;
-        if land.header.author != self.caller.grant.name
-            || land.header.landed_by != self.caller.account()
-        {
+        // An older land of a limited administrator's token has `NAME` as its author, and not `CREATOR/NAME`.
+        let names = [&self.caller.actor().name, &self.caller.grant.name];
+        if !names.contains(&&land.header.author) || land.header.landed_by != self.caller.account() {
             return Err(Error::invalid(format!(
                 "land {seq} has taken the change id of commit {commit}; amend the commit, and push again"
             )));

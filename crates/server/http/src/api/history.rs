@@ -81,6 +81,10 @@ pub(super) struct Landed<'a> {
     change_id: &'a str,
     /// The name on the token, unless the change was imported or is somebody else's draft.
     author: &'a str,
+    /// The other people who saved a version of its draft.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[schema(required = false)]
+    co_authors: Vec<&'a str>,
     /// The name on the token.
     landed_by: &'a str,
     /// Seconds since 1970.
@@ -122,6 +126,7 @@ impl<'a> From<&'a Summary> for Landed<'a> {
             id: id.to_string(),
             change_id: header.change_id.as_str(),
             author: &header.author,
+            co_authors: header.co_authors(),
             landed_by: &header.landed_by,
             time: header.time.0,
             message: &header.message,

@@ -1,5 +1,7 @@
 //! The history of a file or folder, and of each line of a file.
 
+use std::collections::HashSet;
+
 use axum::Extension;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
@@ -96,6 +98,22 @@ struct Blame<'a> {
     ranges: Vec<LineRange<'a>>,
     /// Each land that a range names, newest first.
     lands: Vec<Landed<'a>>,
+    /// The unreadable versions that may have written some of the lines, newest first.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[schema(required = false)]
+    missing_versions: Vec<MissingVersion<'a>>,
+}
+
+/// A version of the file that blame cannot read. Its lines count as written by the next version.
+#[derive(Serialize, ToSchema)]
+struct MissingVersion<'a> {
+    /// The release branch that `seq` is on.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    branch: Option<&'a str>,
+    /// The land that wrote the version.
+    seq: u64,
+    /// `purged` or `too_large`.
+    cause: &'a str,
 }
 
 /// Adjacent lines that one land wrote.
@@ -110,6 +128,10 @@ struct LineRange<'a> {
     branch: Option<&'a str>,
     /// The number of the land.
     seq: u64,
+    /// Set if a missing version may have written these lines before that land.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[schema(required = false)]
+    may_be_older: bool,
 }
 
 /// Find which land last wrote each line of a file
@@ -127,14 +149,23 @@ pub(super) async fn blame(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResu
     let bytes = encoding_bytes(&blame.lands) + range_count * BYTES_PER_RANGE;
     let branch = repo.branch_of(at).await?;
     respond(&repo, at, bytes, move || {
+        let branch_of =
+            |seq: Seq| branch.as_ref().filter(|_| seq.is_on_branch()).map(RefName::as_str);
+        let missing = blame.missing_versions.iter().flatten();
+        let doubtful = HashSet::<_>::from_iter(missing.clone().map(|version| version.counted_as));
         let ranges = blame.lines.chunk_by(Seq::eq).scan(1, |next_line, lines| {
-            let line = std::mem::replace(next_line, *next_line + lines.len());
-            let branch = branch.as_ref().filter(|_| lines[0].is_on_branch()).map(RefName::as_str);
-            Some(LineRange { line, count: lines.len(), branch, seq: lines[0].number() })
+            let (line, seq) = (std::mem::replace(next_line, *next_line + lines.len()), lines[0]);
+            let (branch, may_be_older) = (branch_of(seq), doubtful.contains(&seq));
+            Some(LineRange { line, count: lines.len(), branch, seq: seq.number(), may_be_older })
+        });
+        let missing = missing.map(|version| MissingVersion {
+            branch: branch_of(version.seq),
+            seq: version.seq.number(),
+            cause: version.cause(),
         });
         let lands =
             blame.lands.iter().map(|land| Landed::in_history_of(branch.as_ref(), land)).collect();
-        to_json(&Blame { ranges: ranges.collect(), lands })
+        to_json(&Blame { ranges: ranges.collect(), lands, missing_versions: missing.collect() })
     })
     .await
 }

@@ -301,12 +301,12 @@ fn validate(
     Ok(Candidate { proposal, known_base, contents, to_store: Vec::new() })
 }
 
-fn header(Caller { grant, issuer, .. }: &Caller, draft: &mut NewChangeset) -> Header {
-    // An administrator who is limited to some paths can create a token with any name, so
-    // `landed_by` records that administrator instead.
-    let landed_by = issuer.as_ref().map_or(&grant.name, |issuer| &issuer.name).clone();
+fn header(caller: &Caller, draft: &mut NewChangeset) -> Header {
+    // An administrator who is limited to some paths can create a token with any name. So `landed_by`
+    // records that administrator, and the author is `CREATOR/NAME`.
+    let landed_by = caller.account().to_owned();
     let own = || Authorship {
-        author: grant.name.clone(),
+        author: caller.actor().name,
         time: trunkline_auth::now(),
         merged_commits: None,
     };

@@ -2,10 +2,13 @@
 //!
 //! It walks back from the newest version, and stops when every line has its land or when it meets
 //! a version whose blame it remembers. So after one more land, blame costs one more diff.
+//!
+//! A version that is purged or too large is skipped. Its lines count as written by the next version,
+//! and the answer says so.
 
 mod tracker;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -15,14 +18,15 @@ use quick_cache::sync::Cache;
 use trunkline_admission::Permit;
 use trunkline_model::{ChangesetId, FileEntry, ObjectId, PathEntry, RepoPath, Seq};
 use trunkline_protocol::{
-    Blame, BlameRequest, Error, ErrorCode, LogRequest, ObjectRequester, Result, Summary,
+    Blame, BlameRequest, Error, ErrorCode, LogRequest, MissingVersion, ObjectRequester, Result,
+    Summary,
 };
 
 use crate::diff::line_count;
 use crate::{DIFF_BYTES_PER_TEXT_BYTE, Hunk, Repo, diff_lines};
 use tracker::Tracker;
 
-/// A larger version is skipped, so the lines that it added count as written by the next one.
+/// A larger version is skipped.
 const FILE_BYTES_MAX: u64 = 8 << 20;
 const CACHE_BYTES: u64 = 64 << 20;
 const PAGE_REVISIONS: u32 = 1024;
@@ -30,6 +34,8 @@ const PAGE_REVISIONS: u32 = 1024;
 const RUN_BYTES: u64 = 2 << 20;
 const RUN_VERSIONS: usize = 64;
 const RUNS_AT_ONCE: usize = 8;
+/// The memory for one missing version, with its share of the response.
+const MISSING_VERSION_BYTES: usize = 256;
 
 /// The land that wrote a version, and the file's path then. Its number alone is used again if an
 /// operator gives the land up, and its id alone may also be that of a land on another branch.
@@ -44,7 +50,8 @@ struct BySize;
 impl Weighter<Key, Arc<Blame>> for BySize {
     fn weight(&self, _: &Key, blame: &Arc<Blame>) -> u64 {
         let lands: usize = blame.lands.iter().map(|land| 512 + land.header.variable_bytes()).sum();
-        (256 + size_of_val(&blame.lines[..]) + lands) as u64
+        let missing = size_of_val(blame.missing_versions.as_deref().unwrap_or_default());
+        (256 + size_of_val(&blame.lines[..]) + lands + missing) as u64
     }
 }
 
@@ -100,12 +107,20 @@ impl Repo {
         let budget = &self.context().budget;
         budget.keep(budget.reserve(line_count * Tracker::LINE_BYTES).await?);
         let mut tracker = Tracker::new(line_count);
-        let mut lands = Vec::new();
+        let (mut lands, mut missing) = (Vec::new(), BTreeMap::new());
         while !tracker.is_done() {
-            // The lines of a purged version count as written by the next one.
-            versions.retain(|Version { file, .. }| {
-                file.size <= FILE_BYTES_MAX && !tombstones.covers(file.content)
+            // The first of these versions is always readable.
+            let (mut counted_as, count) = (Seq::ZERO, versions.len());
+            versions.retain(|Version { file, summary: Summary { seq, .. }, .. }| {
+                let (seq, is_purged) = (*seq, tombstones.covers(file.content));
+                if is_purged || file.size > FILE_BYTES_MAX {
+                    missing.insert(seq, MissingVersion { seq, counted_as, is_purged });
+                    return false;
+                }
+                counted_as = seq;
+                true
             });
+            budget.keep(budget.try_reserve((count - versions.len()) * MISSING_VERSION_BYTES)?);
             let remembered =
                 |(index, it): (_, &Version)| Some((index, self.node.blames.0.get(&it.key)?));
             let known = versions.iter().enumerate().find_map(remembered);
@@ -129,6 +144,7 @@ impl Repo {
             }
             if let Some((_, known)) = known {
                 tracker.finish_with(&known.lines);
+                missing.extend(known.missing_versions.iter().flatten().map(|it| (it.seq, *it)));
                 let named: HashSet<_> = tracker.lines.iter().collect();
                 for land in known.lands.iter().filter(|land| named.contains(&land.seq)) {
                     budget.keep(budget.try_reserve(land_bytes(land))?);
@@ -140,7 +156,10 @@ impl Repo {
                 versions = versions.pop().into_iter().chain(older).collect();
             }
         }
-        let blame = Arc::new(Blame { file, lines: tracker.lines, lands });
+        let named: HashSet<_> = lands.iter().map(|land| land.seq).collect();
+        missing.retain(|_, version| named.contains(&version.counted_as));
+        let missing_versions = (!missing.is_empty()).then(|| missing.into_values().rev().collect());
+        let blame = Arc::new(Blame { file, lines: tracker.lines, lands, missing_versions });
         self.node.blames.0.insert(key, blame.clone());
         Ok(blame)
     }

@@ -130,7 +130,7 @@ fn heading(
             pre.message { (shown.trim_matches('\n')) @if body.next().is_some() { "\n…" } }
         }
         p.facts {
-            b title=(text::subject(&header.author)) { (text::subject(header.author_name())) }
+            b title=(text::subject(&header.author)) { (text::subject(&header.author_names())) }
             @if header.landed_by != header.author { span { "landed by " (text::subject(&header.landed_by)) } }
             @if let Some(branch) = branch { span { "on the branch " (branch) } }
             span { (day) " " (time) " UTC" }

@@ -50,7 +50,7 @@ pub(crate) async fn drafts(Extension(repo): Extension<Repo>, uri: Uri) -> ApiRes
 }
 
 async fn inbox(repo: &Repo) -> Result<Markup> {
-    let me = &repo.context().caller().grant.name;
+    let me = &repo.context().caller().actor().name;
     let reviewer = DraftQuery { reviewer: Some(me.clone()), ..DraftQuery::default() };
     let (waiting, mut reviewed, mine) = futures::try_join!(
         read(repo, DraftQuery { only_awaiting: Some(true), ..reviewer.clone() }),

@@ -11,7 +11,7 @@ use http::{StatusCode, Uri};
 use maud::{Markup, html};
 use trunkline_http::ApiResult;
 use trunkline_model::{FileEntry, Mode};
-use trunkline_protocol::{Blame, BlameRequest, Error, Result};
+use trunkline_protocol::{Blame, BlameRequest, Error, MissingVersion, Result};
 use trunkline_repo::{Repo, unless_purged};
 
 use super::files_at;
@@ -118,6 +118,9 @@ pub(super) async fn show(
                     }
                     @if is_document { a.counts href=(place.link("tree")) { "Preview" } }
                 }
+                @if let Some(warning) = blame.as_ref().and_then(|blame| missing_versions(&place, blame)) {
+                    p.note.warning { "Warning: " (warning) "." }
+                }
                 @if is_image { .images { figure { img src=(place.link("image")) alt="The file as an image"; } } }
                 @else if is_binary { p.empty { "This is a binary file." } }
                 .code { table {
@@ -161,6 +164,12 @@ pub(super) fn document(place: &Place, source: &[u8]) -> Markup {
     }
 }
 
+fn missing_versions(file: &Place, blame: &Blame) -> Option<String> {
+    MissingVersion::describe(blame.missing_versions.as_ref()?, |seq| {
+        file.when(seq).revision_text().to_string()
+    })
+}
+
 /// The land that wrote a line, unless it also wrote the one above it on this page.
 fn writer(file: &Place, blame: &Blame, index: usize, first_on_page: usize) -> Option<Markup> {
     let seq = *blame.lines.get(index)?;
@@ -170,9 +179,10 @@ fn writer(file: &Place, blame: &Blame, index: usize, first_on_page: usize) -> Op
     let land = &blame.lands[blame.lands.binary_search_by(|land| seq.cmp(&land.seq)).ok()?].header;
     Some(html! {
         a href=(file.when(seq).link("change")) title=(text::day_and_time(land.time).0) {
-            span.seq { (seq) }
+            span.seq { @if blame.missing_versions.iter().flatten().any(|it| it.counted_as == seq) { "?" } (seq) }
             span.subject { (text::subject(&land.message)) }
-            span.author { (text::subject(land.author_name())) }
+            @let authors = text::subject(&land.author_names());
+            span.author title=(authors) { (authors) }
         }
     })
 }

@@ -113,7 +113,7 @@ fn list(place: &Place, lands: &[Summary], seen: Seq, is_file: bool) -> Markup {
                     li.fresh[*seq > seen] {
                         (layout::number(*seq))
                         a.subject href=(diff_link(*seq, *change_count)) { (text::subject(&header.message)) }
-                        span.author { (text::subject(header.author_name())) }
+                        span.author { (text::subject(&header.author_names())) }
                         span.faint.files { (text::count(*change_count, "file")) }
                         time.faint { (text::day_and_time(header.time).1) }
                         a.browse href=(place.when(*seq).link("tree")) { "Browse" }

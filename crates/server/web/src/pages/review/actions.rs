@@ -59,7 +59,7 @@ pub(crate) async fn act(
     let form: Form = serde_urlencoded::from_bytes(&body)
         .map_err(|cause| Error::invalid(format!("the form is malformed: {cause}")))?;
     let (version, context) = (parse_version(&version)?, repo.context());
-    let name = &context.caller().grant.name;
+    let name = &context.caller().actor().name;
     if let Some(shown_name) = form.shown_name.as_ref().filter(|shown_name| *shown_name != name) {
         return Err(Error::forbidden(format!(
             "this page was opened as {shown_name}, but you have since signed in as {name}; reload it"
