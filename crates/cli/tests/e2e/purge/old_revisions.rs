@@ -138,9 +138,9 @@ fn blame_says_which_lines_a_purged_version_may_have_written() {
         let page = String::from_utf8(cluster.get("cache-1", &format!("/blame/{at}/conf")).body);
         assert!(page.unwrap().contains(warning));
     }
+    cluster.run("checkout work").ok();
     for place in [".", "work"] {
-        let script =
-            format!("trunkline checkout work >/dev/null 2>&1; cd {place}; trunkline blame conf");
+        let script = format!("cd {place}; trunkline blame conf");
         assert!(cluster.shell(&script).to_string().contains(warning), "in {place}");
     }
     let printed = cluster.run("blame conf --json").json();

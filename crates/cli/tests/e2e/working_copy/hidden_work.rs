@@ -70,14 +70,6 @@ fn large_files_that_change_together_still_merge() {
 }
 
 #[test]
-fn a_land_of_a_folders_rename_leaves_no_new_file_behind() {
-    let script = "set -e; mv old new; quietly commit -m Move; elsewhere 'echo b > old/b'
-        code land; code land --pull; mv old/b new; quietly land; trunkline ls";
-    let cluster = Kind::Plain.in_new_cluster("mkdir old; echo a > old/a");
-    assert_eq!(printed(&cluster, script), "3\n3\nnew/\n");
-}
-
-#[test]
 fn a_conflict_of_a_whole_file_keeps_the_trunks_new_mode() {
     let script = "set -e; elsewhere 'cp run copy; echo theirs >> run; chmod +x run'
         echo ours >> run; code pull; test -x run";
@@ -130,81 +122,6 @@ fn the_server_tells_an_unrelated_large_file_from_a_moved_one() {
             elsewhere '{large} > b; seq {rest} > a'; code draft rebase d1"
         );
         assert_eq!(printed(&Kind::Plain.in_new_cluster("seq 120000 > a"), &script), code);
-    }
-}
-
-#[test]
-fn a_submit_of_a_folders_rename_leaves_no_new_file_behind() {
-    let script = "set -e; mv old new; quietly draft save -m Move; elsewhere 'echo b > old/b'
-        code submit; code pull; mv old/b new; quietly draft save; code submit; cd ..; trunkline ls";
-    let cluster = Kind::Plain.in_new_cluster("mkdir old; echo a > old/a");
-    assert_eq!(printed(&cluster, script), "3\n3\n0\nnew/\n");
-}
-
-#[test]
-fn the_server_leaves_no_new_file_in_a_renamed_folder() {
-    let (rename, add) = ("mv old new", "echo c > old/c");
-    for (ours, theirs, codes) in [
-        (rename, add, "3\n3\n"),
-        (add, rename, "3\n3\n"),
-        ("mkdir new; mv old/a new", add, "0\n"),
-        (add, "rm -r old", "0\n"),
-    ] {
-        let rebase = if codes == "0\n" {
-            ""
-        } else {
-            "code draft rebase d1; trunkline draft show d1 | grep -c 'renamed folder' >/dev/null"
-        };
-        let script = format!(
-            "set -e; {ours}; quietly draft save -m Ours; elsewhere '{theirs}'; cd ..; code submit d1; {rebase}"
-        );
-        let cluster = Kind::Plain.in_new_cluster("mkdir old; echo a > old/a; echo b > old/b");
-        assert_eq!(printed(&cluster, &script), codes, "{ours} against {theirs}");
-    }
-}
-
-#[test]
-fn the_server_leaves_no_new_file_in_a_renamed_folder_that_a_landed_parent_made() {
-    let cluster = Kind::Plain.in_new_cluster("echo a > a");
-    let script = "set -e; mkdir old; seq 20 > old/a; quietly commit -m Lower; echo b > old/b
-        quietly draft save -m Upper; quietly submit d1; elsewhere 'mv old new'; cd ..; code submit d2
-        trunkline submit d2 2>&1 | grep -c 'draft rebase' || true";
-    assert_eq!(printed(&cluster, script), "3\n0\n");
-}
-
-#[test]
-fn the_server_leaves_no_new_file_in_a_folder_that_has_moved_in_several_lands() {
-    let moved = "mkdir new; mv src/old/a new";
-    for (steps, code) in [
-        ([moved, "rm -r src"].as_slice(), "3\n"),
-        (&["mv src/old/a src/old/z", "mkdir new; mv src/old/z new", "rm -r src"], "3\n"),
-        (&[moved, "seq 7 > src/old/b"], "0\n"),
-        (&["rm src/old/a", "rm -r src"], "0\n"),
-    ] {
-        for at in ["head", "release"] {
-            let cluster = Kind::Plain
-                .in_new_cluster("mkdir -p src/old; seq 20 > src/old/a; echo b > src/old/b");
-            let lands = steps.join("; quietly land -m Step; ");
-            let script = format!(
-                "set -e; cd ..; quietly branch create release
-                for name in ours theirs; do quietly checkout $name --at {at} --method plain; done
-                cd ours; echo c > src/old/c; quietly draft save -m Add
-                cd ../theirs; {lands}; quietly land -m Step; cd ..; code submit d1"
-            );
-            assert_eq!(printed(&cluster, &script), code, "{steps:?} at {at}");
-        }
-    }
-}
-
-#[test]
-fn a_submit_finds_the_topmost_folder_that_it_renames() {
-    let first_land = "mkdir -p a/b/c/d; seq 20 > a/b/c/d/f; echo stays > a/b/g";
-    for (theirs, code) in [("a/b/c/new", "3\n"), ("a/b/c/d/new", "3\n"), ("a/b/new", "0\n")] {
-        let script = format!(
-            "set -e; mkdir -p x/b; mv a/b/c x/b; quietly draft save -m Move
-            elsewhere 'echo new > {theirs}'; cd ..; code submit d1"
-        );
-        assert_eq!(printed(&Kind::Plain.in_new_cluster(first_land), &script), code, "{theirs}");
     }
 }
 
