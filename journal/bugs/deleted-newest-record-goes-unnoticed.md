@@ -12,4 +12,4 @@ Tier 1.
 
 **Cost.** One more small write for each record. A cluster of one replica makes two writes side by side for each commit, in place of one. Losing both the record and its pointer took [a later fix](lost-record-and-pointer-go-unnoticed.md).
 
-**Test.** `the_loss_of_the_newest_record_or_commit_does_not_lower_the_position` in `crates/server/replica/src/witness.rs`.
+**Test.** `the_loss_of_the_newest_record_or_commit_does_not_lower_the_position` in `crates/server/upkeep/src/witness.rs`.

@@ -16,4 +16,4 @@ Tier 1.
 
 **Cost.** Three small reads of each store for each record. A majority that restarts within 30 s after one of two stores has lost `positions/` needs `rewrite-record`.
 
-**Test.** `the_loss_of_a_position_together_with_its_pointer_is_noticed_until_the_next_record` and the two tests after it in `crates/server/replica/src/witness.rs`, and `a_single_replica_that_nothing_can_check_needs_the_operators_word` in `crates/cli/tests/e2e/data_loss.rs`.
+**Test.** `the_loss_of_a_position_together_with_its_pointer_is_noticed_until_the_next_record` and the two tests after it in `crates/server/upkeep/src/witness.rs`, and `a_single_replica_that_nothing_can_check_needs_the_operators_word` in `crates/cli/tests/e2e/data_loss.rs`.

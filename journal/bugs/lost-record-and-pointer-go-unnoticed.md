@@ -16,4 +16,4 @@ A store that goes back to an earlier state as a whole cannot be noticed from dis
 
 **A failed attempt.** The first version read the third object and both pointers again at each look. With a store that fails most requests, surveys then took too long, which the simulation caught. Those reads now follow only a pointer that gave no position.
 
-**Test.** `the_loss_of_a_position_together_with_its_pointer_is_noticed_until_the_next_record` in `crates/server/replica/src/witness.rs`. It failed before the fix.
+**Test.** `the_loss_of_a_position_together_with_its_pointer_is_noticed_until_the_next_record` in `crates/server/upkeep/src/witness.rs`. It failed before the fix.

@@ -6,12 +6,12 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::watch;
 use tokio::time::Instant;
 use trunkline_consensus::{Duties, Member};
 use trunkline_protocol::{AuditEntry, AuditKind};
 use trunkline_state::{BatchNumber, Command};
 use trunkline_store::{self as store, ClusterStores};
+use trunkline_upkeep::FailingPuts;
 
 use crate::State;
 
@@ -25,21 +25,6 @@ const LEADER_ATTEMPTS: u32 = 6;
 const PROBES_BESIDE_FAILURES_MAX: u32 = 10;
 /// No probe shows when the store takes a follower's contents again, so it may try to lead after this long.
 const REFUSAL_MEMORY: Duration = Duration::from_secs(600);
-
-/// Tells whether any put of contents has been failing for long. Clones share the reports.
-#[derive(Clone, Default)]
-pub(crate) struct FailingPuts(watch::Sender<()>);
-
-impl FailingPuts {
-    /// The put counts as failing until the report is dropped.
-    pub fn report(&self) -> impl Send + Sync + use<> {
-        self.0.subscribe()
-    }
-
-    fn is_empty(&self) -> bool {
-        self.0.is_closed()
-    }
-}
 
 pub(crate) struct LeaderDuties {
     state: State,

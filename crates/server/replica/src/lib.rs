@@ -4,7 +4,7 @@
 //!
 //! - `log`, the Raft log. A land is durable once a majority has synced it there.
 //! - `state`, the result of applying the log: history, the path index, and the contents that came in
-//!   the log, until `write_behind` has put them in the blob store and `read_back` has found them there.
+//!   the log, until the crate `upkeep` has put them in the blob store and has found them there.
 //! - `derived`, trees and path history. It may be deleted at any time, even while the replica runs.
 //!   The head's tree then comes back first.
 //!
@@ -17,18 +17,11 @@
 mod config;
 mod duties;
 mod feature_level;
-mod garbage;
 mod maintenance;
-mod mirror;
-mod read_back;
-mod scrub;
-mod seals;
 mod service;
 mod state;
 mod takeover;
 mod threads;
-mod witness;
-mod write_behind;
 
 pub use config::Limits;
 pub use feature_level::software;
@@ -37,4 +30,4 @@ pub use state::{State, state_folder};
 pub use takeover::TrunkTakeover;
 pub use threads::Threads;
 pub use trunkline_state::HistoryItem;
-pub use witness::StoreWitness;
+pub use trunkline_upkeep::StoreWitness;

@@ -70,7 +70,7 @@ pub enum Error {
 }
 
 impl Error {
-    /// Whether a node's answer comes from [`Self::Damaged`]. Release 0.2.0 tells that only by its words.
+    /// Whether a node's answer comes from [`Self::Damaged`]. The answer has no field for that, so its words must stay.
     pub fn reports_damage(answer: &trunkline_protocol::Error) -> bool {
         answer.message.contains("in the blob store, object ")
     }

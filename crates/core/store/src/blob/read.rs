@@ -68,7 +68,7 @@ impl BlobStore {
 }
 
 impl SingleStore {
-    /// Release 0.2.0 puts a waived chunk under its first key, which a late deletion may still reach.
+    /// An older store may hold a waived chunk under its first key, which a late deletion may still reach.
     /// So such a chunk counts as present only once it has been copied to its current key.
     pub(super) async fn read_batch(&self, area: Area, ids: Vec<ObjectId>) -> Vec<ReadResult> {
         let (mut results, tombstones) = (self.read_keys(area, ids).await, self.tombstones());

@@ -26,7 +26,6 @@ use trunkline_store::{Area, BlobStore};
 use super::lost_contents::find_lost;
 use super::staged_blobs::{forget_staged, fresh_blob_size};
 use super::{Replica, disk_error, own_store, waivers};
-use crate::read_back;
 use crate::state::LiveState;
 
 /// A few bytes can unpack to a megabyte, so the work of verifying needs a bound of its own.
@@ -463,7 +462,7 @@ impl CopyCheck {
     async fn lacking_in_any(&mut self, stores: &BlobStore, ids: &[ObjectId]) -> HashSet<ObjectId> {
         if !ids.is_empty() && !self.has_given_up {
             let ask = |store| async move {
-                let search = read_back::find_lost(&store, Area::Permanent, ids.to_vec());
+                let search = trunkline_upkeep::find_lost(&store, Area::Permanent, ids.to_vec());
                 timeout(SECOND_COPY_WAIT, search).await.ok()?.ok()
             };
             let answers = join_all(stores.each().into_iter().map(ask)).await;

@@ -29,10 +29,10 @@ const REPEAT_INTERVAL_MAX: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// The erasures that are due because a blob store may have gone back to an older copy.
 #[derive(Default)]
-pub(crate) struct ExtraErasures(watch::Sender<u64>);
+pub(super) struct ExtraErasures(watch::Sender<u64>);
 
 impl ExtraErasures {
-    pub(crate) fn request(&self) {
+    pub(super) fn request(&self) {
         self.0.send_modify(|count| *count += 1);
     }
 
@@ -76,7 +76,7 @@ pub(super) async fn keep_erasing(replica: Replica) {
 }
 
 /// Call this before the tombstones are copied to a store, which would hide that it is an older copy.
-pub(crate) async fn request_if_older(replica: &Replica) {
+pub(super) async fn request_if_older(replica: &Replica) {
     // Only a first purge is copied as soon as it is logged.
     let known = replica.state.tombstones();
     let firsts = known.iter().filter(|record| record.waives.or(record.repeats).is_none());

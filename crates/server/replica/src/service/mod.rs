@@ -8,7 +8,7 @@ mod check_batches;
 mod contents;
 mod disk_info;
 mod drafts;
-pub(crate) mod erasing;
+mod erasing;
 mod feed;
 mod git_files;
 mod git_heads;
@@ -34,10 +34,11 @@ mod returned_chunks;
 mod sign_in;
 mod staged_blobs;
 mod staging;
-pub(crate) mod stored_revocations;
+mod stored_revocations;
 mod token_list;
 mod token_names;
 mod tree_peers;
+mod upkeep;
 mod uploads;
 mod validate;
 mod views;
@@ -73,13 +74,12 @@ use trunkline_state::{
     Outcome, Refusal, Reply, StateInfo, decode_reply, disk_error, find_change, unexpected,
 };
 use trunkline_store::{BlobStore, ClusterStores};
+use trunkline_upkeep::FailingPuts;
 
 use self::leading::whenever_leading;
-pub(crate) use self::objects::will_be_stored;
-pub(crate) use self::uploads::stage_overflow;
-use crate::duties::{FailingPuts, LeaderDuties};
+use crate::duties::LeaderDuties;
 use crate::state::{LiveState, State, refusal_error};
-use crate::{Limits, feature_level, garbage, maintenance, write_behind};
+use crate::{Limits, feature_level, maintenance};
 
 pub use member_urls::MemberUrls;
 
@@ -158,7 +158,7 @@ pub struct ReplicaInner {
     spread_tombstones: std::sync::atomic::AtomicU64,
     recognition: own_store::Recognition,
     used_chunks: returned_chunks::UsedChunks,
-    pub(crate) extra_erasures: erasing::ExtraErasures,
+    extra_erasures: erasing::ExtraErasures,
     paused_searches: lost_contents::PausedSearches,
     renewal_turns: renewal_turns::RenewalTurns,
     /// Limits how many upload entries this replica can have proposed and not yet applied.
@@ -193,7 +193,7 @@ impl Replica {
         let mut tasks = JoinSet::new();
         tasks.spawn(threads.clone().keep_running(state.clone().keep_flushing()));
         tree_peers::start_answering(&replica);
-        let held_bytes_max = write_behind::held_bytes_max(&replica);
+        let held_bytes_max = trunkline_upkeep::held_bytes_max(&replica);
         replica.log.set_duties(LeaderDuties::new(
             state.clone(),
             replica.stores.clone(),
@@ -207,8 +207,8 @@ impl Replica {
             };
             tasks.spawn(threads.clone().keep_running(worker.run(state.clone(), peers)));
         }
-        tasks.spawn(write_behind::keep_storing(replica.clone()));
-        tasks.spawn(garbage::keep_collecting(replica.clone()));
+        tasks.spawn(upkeep::keep_storing(replica.clone()));
+        tasks.spawn(trunkline_upkeep::keep_collecting(Arc::new(replica.clone())));
         tasks.spawn(whenever_leading(replica.clone(), trunkline_drafts::land_waiting_drafts));
         let trunk = replica.trunk_id();
         tasks.spawn(whenever_leading(replica.clone(), move |host| {

@@ -10,8 +10,7 @@
 //! replica holds. That leaves out retained copies, so that cold reads do not burden the replicas.
 //! A verifier gets no copy that will expire, whether it is staged or a held upload.
 
-use std::collections::{BTreeMap, HashSet, VecDeque};
-use std::io;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
@@ -22,7 +21,7 @@ use trunkline_derived::DerivedData;
 use trunkline_model::{Object, ObjectId};
 use trunkline_protocol::{Error, ObjectRequester, PackedObject, Result, Stream};
 use trunkline_repo::RequestContext;
-use trunkline_state::{Tables, Upload, backlog_object, is_retained};
+use trunkline_state::is_retained;
 use trunkline_store::{Area, ReadResult};
 
 use super::views::still_deriving;
@@ -150,7 +149,8 @@ impl Search {
                 };
                 if unstored.is_some()
                     && !includes_expiring
-                    && !will_be_stored(live, id, &mut named).map_err(disk_error)?
+                    && !trunkline_upkeep::will_be_stored(live, id, &mut named)
+                        .map_err(disk_error)?
                 {
                     unstored = None;
                 }
@@ -272,27 +272,6 @@ impl Search {
         self.is_second_look = true;
         Ok(())
     }
-}
-
-/// Whether write-behind is still to put this object in the blob store, or to read it back. `named` keeps the ids in all
-/// named uploads from one call to the next.
-pub(crate) fn will_be_stored(
-    live: &dyn Tables,
-    id: ObjectId,
-    named: &mut Option<HashSet<ObjectId>>,
-) -> io::Result<bool> {
-    if backlog_object(live, id)?.is_some() || is_retained(live, id)? {
-        return Ok(true);
-    }
-    if named.is_none() {
-        let ids = named.insert(HashSet::new());
-        for upload in Upload::oldest_named(live, usize::MAX)? {
-            if Upload::read(live, upload)?.is_some_and(|upload| upload.staged_in.is_none()) {
-                ids.extend(Upload::objects(live, upload)?.into_iter().flatten());
-            }
-        }
-    }
-    Ok(named.as_ref().is_some_and(|ids| ids.contains(&id)))
 }
 
 /// Waits for the right to read some of these ids from the blob store, and takes them off the list.

@@ -9,10 +9,10 @@ use futures::future::join_all;
 use tokio::time::timeout;
 use trunkline_protocol::{Error, Result};
 use trunkline_store::{self as store, BlobStore, StoredRevocations};
+use trunkline_upkeep::until_done;
 
 use super::Replica;
 use super::own_store::on_current_bucket;
-use crate::write_behind::until_done;
 
 /// How long a replica waits for a majority before it asks the blob store instead.
 const MAJORITY_WAIT: Duration = Duration::from_secs(1);
@@ -34,14 +34,14 @@ pub(super) async fn store(replica: &Replica, name: String, through: u64) -> Resu
 }
 
 /// Gives one store the revocations that it lacks, such as those that only a lost store had taken.
-pub(crate) async fn fill(replica: &Replica, store: &BlobStore) -> Result<(), store::Error> {
+pub(super) async fn fill(replica: &Replica, store: &BlobStore) -> Result<(), store::Error> {
     let known = replica.state.progress().revocations;
     let copies = StoredRevocations::new(store.clone(), replica.key.trunk());
     on_current_bucket(replica, copies.put_missing(&known)).await
 }
 
 /// The leader's part. It fills each store by itself, for as long as it is polled.
-pub(crate) async fn keep_filling(replica: &Replica) {
+pub(super) async fn keep_filling(replica: &Replica) {
     let keep_filling_one = |store: BlobStore| async move {
         loop {
             let version = replica.state.info().revocations_version;

@@ -189,7 +189,7 @@ async fn put_unlogged(replica: &Replica, area: Area, objects: Vec<Object>) -> Re
 }
 
 /// Stages the contents of uploads that are about to expire for lack of room. It does not wait for room.
-pub(crate) async fn stage_overflow(replica: &Replica, objects: Vec<Object>) -> Result<()> {
+pub(super) async fn stage_overflow(replica: &Replica, objects: Vec<Object>) -> Result<()> {
     let charge = QuotaCharge::spend(replica, &Budget::unlimited(), QuotaPurpose::Upload, 0)?;
     for entry in entries(objects, replica.entry_bytes) {
         propose(replica, None, &charge, entry, Command::StagedUpload).await?;

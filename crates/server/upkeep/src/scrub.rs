@@ -8,8 +8,8 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until};
 use trunkline_store::{Error, Section};
 
+use crate::host::Replica;
 use crate::mirror::sections;
-use crate::service::Replica;
 
 /// Bounds the memory to twice this many objects of up to 1 MiB, and leaves most reads to others.
 const BATCH_OBJECTS: usize = 16;
@@ -19,10 +19,10 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// Runs for as long as it is polled.
 pub(crate) async fn keep_scrubbing(replica: &Replica) {
-    if replica.store.each().len() < 2 {
+    if replica.store().each().len() < 2 {
         return;
     }
-    let step_time = Duration::from_secs(replica.limits.week_s.max(1)) / STEPS_PER_WEEK as u32;
+    let step_time = Duration::from_secs(replica.limits().week_s.max(1)) / STEPS_PER_WEEK as u32;
     // A new leader does not wait first, or frequent elections would keep the scrub from ever running.
     loop {
         let began = Instant::now();
@@ -39,7 +39,7 @@ pub(crate) async fn keep_scrubbing(replica: &Replica) {
 /// The number of the next step is kept in the stores, so that the next leader goes on from there.
 async fn take_step(replica: &Replica) -> Result<(), Error> {
     let name = format!("mirror/{}.scrub", replica.trunk_id());
-    let text = replica.store.get_named(&name).await?.unwrap_or_default();
+    let text = replica.store().get_named(&name).await?.unwrap_or_default();
     let step = String::from_utf8_lossy(&text).parse().unwrap_or(0) % STEPS_PER_WEEK;
     for section in sections(replica) {
         let number = match section {
@@ -50,16 +50,16 @@ async fn take_step(replica: &Replica) -> Result<(), Error> {
             scrub(replica, section).await?;
         }
     }
-    replica.store.put_named(&name, (step + 1).to_string().into()).await
+    replica.store().put_named(&name, (step + 1).to_string().into()).await
 }
 
 async fn scrub(replica: &Replica, section: Section) -> Result<(), Error> {
-    for batch in replica.store.list_objects(section).await?.chunks(BATCH_OBJECTS) {
-        let answers = replica.store.get_all_repairing(section.area(), batch.to_vec()).await;
+    for batch in replica.store().list_objects(section).await?.chunks(BATCH_OBJECTS) {
+        let answers = replica.store().get_all_repairing(section.area(), batch.to_vec()).await;
         // The store's client has logged and counted each failure. One bad key must not hold the scrub
         // up, but after an outage the step is taken again.
         if answers.iter().any(|(_, answer)| matches!(answer, Err(Error::Unavailable(_)))) {
-            replica.store.areas().await?;
+            replica.store().areas().await?;
         }
     }
     Ok(())

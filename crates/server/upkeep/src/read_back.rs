@@ -14,20 +14,21 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
-use futures::StreamExt;
 use metrics::counter;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use trunkline_database::damaged;
 use trunkline_model::{Object, ObjectId};
-use trunkline_state::{Command, RetainedBatch, RetainedNumber, StateInfo, staged_object};
-use trunkline_store::{self as store, Area, BlobStore};
+use trunkline_state::{
+    Command, RetainedBatch, RetainedNumber, StateInfo, staged_object, unstored_object,
+};
+use trunkline_store::{Area, BlobStore};
 
+use crate::host::{LiveTables, Replica};
 use crate::mirror;
+use crate::retention::{find_lost, keep_time, sync_time};
+use crate::retry::{RETRY_PAUSE, propose};
 use crate::seals::{self, SEAL_INTERVAL, Sealer};
-use crate::service::Replica;
-use crate::state::LiveState;
-use crate::write_behind::{RETRY_PAUSE, propose};
 
 /// One release covers batches until it has this many objects or bytes. That bounds the time for
 /// which applying it delays lands, and the memory of a repair.
@@ -38,21 +39,8 @@ const STEP_BYTES: u64 = 32 << 20;
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 /// With more rounds waiting, the next one begins later and covers more.
 const WAITING_ROUNDS_MAX: usize = 1024;
-/// Contents in a bucket are kept for this long even if lands must wait for the room. Linux writes a
-/// file back within 35 s by default. A folder needs no such time, because each put syncs it.
-const BUCKET_KEEP_MIN: Duration = Duration::from_secs(45);
-/// The room for those contents. It bounds the rate of puts, so a small backlog must not shrink it.
-const BUCKET_RETAINED_BYTES_MIN: u64 = 4 << 30;
 /// A shorter failure of one of two stores never leaves a content with a single copy.
 const OUTAGE_MIN: Duration = Duration::from_secs(20);
-
-/// Puts wait while the replicas retain more than this.
-pub(crate) fn retained_bytes_max(replica: &Replica) -> u64 {
-    match replica.store.is_folder() {
-        true => replica.limits.backlog_bytes_max,
-        false => replica.limits.backlog_bytes_max.max(BUCKET_RETAINED_BYTES_MIN),
-    }
-}
 
 /// The batches that had been stored by a certain time.
 struct Round {
@@ -64,7 +52,7 @@ struct Round {
 
 /// Runs until the state cannot be read.
 pub(crate) async fn keep_releasing(replica: &Replica, sealer: &Sealer) -> io::Result<()> {
-    let stores = replica.store.each().into_iter();
+    let stores = replica.store().each().into_iter();
     let mut stores =
         Vec::from_iter(stores.map(|store| CheckedStore { store, failing_since: None, horizon: 0 }));
     // A repair discards the waiting rounds, because what was put again must wait as long again.
@@ -85,32 +73,23 @@ pub(crate) async fn keep_releasing(replica: &Replica, sealer: &Sealer) -> io::Re
 
 /// The first round may have only a seal, because a copy is often made while the cluster is stopped.
 async fn begin_rounds(replica: &Replica, sealer: &Sealer, rounds: mpsc::Sender<Round>) {
-    let bytes_max = replica.limits.backlog_bytes_max;
+    let bytes_max = replica.limits().backlog_bytes_max;
     while let Ok(room) = rounds.reserve().await {
-        let last = replica.state.info().retained().last;
+        let last = replica.info().retained().last;
         let seal = sealer.seal_round(replica).await;
         let began = Instant::now();
         room.send(Round { last, began, seal });
-        if last > replica.state.info().retained().released_through {
+        if last > replica.info().retained().released_through {
             sleep(ROUND_INTERVAL).await;
         }
         if seal.is_some() {
             // Each seal costs requests, so these rounds are longer while there is plenty of room.
             let end = began + SEAL_INTERVAL.min(keep_time(replica) / 10);
             let is_filling = move |info: &StateInfo| info.retained().bytes > bytes_max / 4;
-            timeout_at(end, replica.state.reach(is_filling)).await.ok();
+            timeout_at(end, replica.reach(is_filling)).await.ok();
         }
-        replica.state.reach(move |info| info.retained().last > last).await;
+        replica.reach(move |info| info.retained().last > last).await;
     }
-}
-
-/// How long after a put a read proves that the store has synced it.
-pub(crate) fn sync_time(replica: &Replica) -> Duration {
-    if replica.store.is_folder() { Duration::ZERO } else { keep_time(replica).min(BUCKET_KEEP_MIN) }
-}
-
-pub(crate) fn keep_time(replica: &Replica) -> Duration {
-    Duration::from_secs(replica.limits.stored_keep_s.min(u32::MAX.into()))
 }
 
 /// One of the cluster's blob stores.
@@ -136,26 +115,26 @@ async fn release(
     stores: &mut [CheckedStore],
     Round { last, began, seal }: Round,
 ) -> io::Result<bool> {
-    let (keep, bytes_max) = (keep_time(replica), replica.limits.backlog_bytes_max);
+    let (keep, bytes_max) = (keep_time(replica), replica.limits().backlog_bytes_max);
     let is_crowded = move |info: &StateInfo| info.retained().bytes > bytes_max / 2;
     sleep_until(began + sync_time(replica)).await;
-    let mut after = replica.state.info().retained().released_through;
+    let mut after = replica.info().retained().released_through;
     if let Some(seal) = seal.filter(|_| after >= last) {
-        timeout_at(began + keep, replica.state.reach(is_crowded)).await.ok();
+        timeout_at(began + keep, replica.reach(is_crowded)).await.ok();
         if !seals::require_round(replica, seal).await {
             return repair_after(replica, &mut stores[0], after).await.map(|()| false);
         }
     }
     'steps: while after < last {
         // The oldest contents leave early if room is short, so that retention seldom slows a land.
-        timeout_at(began + keep, replica.state.reach(is_crowded)).await.ok();
-        replica.background.yield_while(|| !is_crowded(&replica.state.info())).await;
+        timeout_at(began + keep, replica.reach(is_crowded)).await.ok();
+        replica.background().yield_while(|| !is_crowded(&replica.info())).await;
         sealer.establish_stores(replica).await;
         // If both of two stores have a content, an older copy of one gets it from the other.
         if stores.iter().filter(|store| store.failing_since.is_none()).count() < 2 {
             sealer.outdate_copies(replica, began).await;
         }
-        let (ids, through) = replica.state.read(move |live| read_step(live, after, last)).await?;
+        let (ids, through) = replica.read(move |live| read_step(live, after, last)).await?;
         // While the replicas wait for a failing store, they need not read the other again and again.
         stores.sort_by_key(|store| store.failing_since.is_none());
         let mut copies = 0;
@@ -167,7 +146,7 @@ async fn release(
                 }
                 Finding::Failed
                     if store.has_failed_for(keep.min(OUTAGE_MIN))
-                        && is_crowded(&replica.state.info()) => {}
+                        && is_crowded(&replica.info()) => {}
                 Finding::Failed => {
                     sleep(RETRY_PAUSE).await;
                     continue 'steps;
@@ -198,9 +177,9 @@ async fn repair_after(
     store: &mut CheckedStore,
     mut after: RetainedNumber,
 ) -> io::Result<()> {
-    let last = replica.state.info().retained().last;
+    let last = replica.info().retained().last;
     while after < last {
-        let (ids, through) = replica.state.read(move |live| read_step(live, after, last)).await?;
+        let (ids, through) = replica.read(move |live| read_step(live, after, last)).await?;
         if store.check(replica, &ids, through).await? == Finding::Failed {
             break;
         }
@@ -227,7 +206,7 @@ impl CheckedStore {
             let Ok(lost) = find_lost(&self.store, area, ids.clone()).await else {
                 return Ok(self.fail());
             };
-            let copies = replica.state.read(move |live| read_copies(live, area, lost)).await?;
+            let copies = replica.read(move |live| read_copies(live, area, lost)).await?;
             if copies.is_empty() {
                 continue;
             }
@@ -238,7 +217,8 @@ impl CheckedStore {
             report_repair(replica, count);
             finding = Finding::Repaired;
         }
-        if finding == Finding::Intact && self.horizon != through && replica.store.each().len() > 1 {
+        if finding == Finding::Intact && self.horizon != through && replica.store().each().len() > 1
+        {
             if mirror::raise_horizon(replica, &self.store, through).await.is_err() {
                 return Ok(self.fail());
             }
@@ -258,7 +238,7 @@ impl CheckedStore {
 
 fn report_repair(replica: &Replica, objects: usize) {
     // One of two stores may have been down, and never have acknowledged the contents.
-    if replica.store.each().len() > 1 {
+    if replica.store().each().len() > 1 {
         return counter!("trunkline_store_copied_total").increment(objects as u64);
     }
     counter!("trunkline_store_lost_total").increment(objects as u64);
@@ -268,10 +248,10 @@ fn report_repair(replica: &Replica, objects: usize) {
     );
 }
 
-fn read_copies(live: &LiveState, area: Area, ids: Vec<ObjectId>) -> io::Result<Vec<Object>> {
+fn read_copies(live: &dyn LiveTables, area: Area, ids: Vec<ObjectId>) -> io::Result<Vec<Object>> {
     let first_open_week = StateInfo::read(live)?.first_open_week();
     let read = |id| match area {
-        Area::Permanent => live.unstored(id),
+        Area::Permanent => live.verified(unstored_object(live, id)?),
         // A closed week is deleted on purpose.
         Area::Staging(week) if week < first_open_week => Ok(None),
         Area::Staging(_) => live.verified(staged_object(live, id)?),
@@ -282,7 +262,7 @@ fn read_copies(live: &LiveState, area: Area, ids: Vec<ObjectId>) -> io::Result<V
 type IdsByArea = BTreeMap<Area, Vec<ObjectId>>;
 
 fn read_step(
-    live: &LiveState,
+    live: &dyn LiveTables,
     mut through: RetainedNumber,
     last: RetainedNumber,
 ) -> io::Result<(IdsByArea, RetainedNumber)> {
@@ -305,24 +285,4 @@ fn read_step(
         bytes += batch.bytes;
     }
     Ok((ids, through))
-}
-
-/// Those of `ids` of which the store has no intact copy.
-pub(crate) async fn find_lost(
-    store: &BlobStore,
-    area: Area,
-    ids: Vec<ObjectId>,
-) -> Result<Vec<ObjectId>, store::Error> {
-    let (mut answers, mut lost) = (store.get_all_in(area, ids), Vec::new());
-    while let Some(batch) = answers.next().await {
-        for (id, answer) in batch {
-            match answer {
-                Ok(Some(_)) => {}
-                Ok(None) | Err(store::Error::Damaged(_)) => lost.push(id),
-                Err(failure) => return Err(failure),
-            }
-        }
-    }
-    // A copy beneath the mount point, or an emptied bucket, proves nothing.
-    store.check_guards().await.map(|()| lost)
 }

@@ -15,7 +15,6 @@ use std::time::Duration;
 use futures::future::{join, join_all, ready, try_join5};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
-use metrics::counter;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 use trunkline_consensus::Role;
@@ -27,9 +26,9 @@ use trunkline_state::{
 };
 use trunkline_store::Area;
 
-use crate::feature_level::BASE_LEVEL;
-use crate::service::{Replica, stage_overflow, stored_revocations};
-use crate::state::LiveState;
+use crate::host::{Host, LiveTables, Replica};
+use crate::retention::retained_bytes_max;
+use crate::retry::{RETRY_PAUSE, propose, until_done};
 use crate::{mirror, read_back, scrub, seals};
 
 /// Puts are started in groups of up to this size, `at_once` ahead of the oldest that has not finished.
@@ -51,7 +50,6 @@ const GROUPS_A_MARK: usize = 64;
 const MARKS_AT_ONCE: usize = 4;
 /// Also how long caches get the newest contents from the replicas, where they look first.
 const MARK_DELAY: Duration = Duration::from_millis(500);
-pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// A put that still fails after this long makes the leader look for a replica that does better.
 const PUT_PATIENCE: Duration = Duration::from_secs(20);
 /// How many named uploads are chosen at a time. The store idles briefly between two choices.
@@ -67,17 +65,15 @@ struct Group {
     completes: Vec<u64>,
 }
 
-/// Runs for as long as it is polled.
-pub(crate) async fn keep_storing(replica: Replica) {
-    // Below this level the log can record nothing of this work.
-    replica.state.reach(|info| info.feature_level >= BASE_LEVEL).await;
-    let mut status = replica.log.status();
+/// Runs for as long as it is polled. The cluster must be at the base feature level.
+pub async fn keep_storing(replica: Replica) {
+    let mut status = replica.log_status();
     while status.wait_for(|status| status.role == Role::Leader).await.is_ok() {
         let deposed = async { status.wait_for(|status| status.role != Role::Leader).await.is_ok() };
         let sealer = seals::Sealer::default();
         tokio::select! {
             _ = deposed => {}
-            () = stored_revocations::keep_filling(&replica) => {}
+            () = replica.keep_filling_revocations() => {}
             Err(cause) = try_join5(
                 store_backlog(&replica),
                 store_uploads(&replica),
@@ -93,24 +89,23 @@ pub(crate) async fn keep_storing(replica: Replica) {
 }
 
 /// Beyond this size, the oldest uploads that no land has named move to staging.
-pub(crate) fn held_bytes_max(replica: &Replica) -> u64 {
-    replica.limits.upload_backlog_bytes_max / 2
+pub fn held_bytes_max(replica: &dyn Host) -> u64 {
+    replica.limits().upload_backlog_bytes_max / 2
 }
 
 fn grouping(replica: &Replica) -> Grouping {
-    if replica.store.is_folder() { IN_BATCHES } else { ONE_BY_ONE }
+    if replica.store().is_folder() { IN_BATCHES } else { ONE_BY_ONE }
 }
 
 /// Stores every backlog batch after the last mark, as it arrives.
 async fn store_backlog(replica: &Replica) -> io::Result<()> {
-    let (grouping, after) = (grouping(replica), replica.state.info().backlog.stored_through);
+    let (grouping, after) = (grouping(replica), replica.info().backlog.stored_through);
     let reads = stream::try_unfold(after, move |after| async move {
-        replica.state.reach(move |info| info.backlog.last > after).await;
+        replica.reach(move |info| info.backlog.last > after).await;
         // Most of the room in the backlog is kept for an outage of the blob store.
-        let can_wait = || replica.state.info().backlog.bytes < replica.limits.backlog_bytes_max / 8;
-        replica.background.yield_while(can_wait).await;
-        let (groups, after) =
-            replica.state.read(move |live| read_backlog(live, after, grouping)).await?;
+        let can_wait = || replica.info().backlog.bytes < replica.limits().backlog_bytes_max / 8;
+        replica.background().yield_while(can_wait).await;
+        let (groups, after) = replica.read(move |live| read_backlog(live, after, grouping)).await?;
         io::Result::Ok(Some((stream::iter(groups).map(io::Result::Ok), after)))
     });
     let mark = |batches: Vec<BatchNumber>| Command::StoredThrough(batches[batches.len() - 1]);
@@ -120,7 +115,7 @@ async fn store_backlog(replica: &Replica) -> io::Result<()> {
 /// Reads whole batches, until they have filled a group or there are no more. Also returns the
 /// number of the last.
 fn read_backlog(
-    live: &LiveState,
+    live: &dyn LiveTables,
     after: BatchNumber,
     grouping: Grouping,
 ) -> io::Result<(Vec<Group>, BatchNumber)> {
@@ -146,13 +141,13 @@ fn read_backlog(
 /// Stores the uploads that lands have named. While uploads take half of their room, it also moves
 /// the oldest others to staging, so that a land may be larger than that room.
 async fn store_uploads(replica: &Replica) -> io::Result<()> {
-    let held_bytes_max = held_bytes_max(replica);
+    let held_bytes_max = held_bytes_max(&**replica);
     let mut staged_through = 0;
     loop {
         let is_crowded = move |info: &StateInfo| info.uploads.unstored_bytes > held_bytes_max;
-        replica.state.reach(move |info| info.uploads.named_objects > 0 || is_crowded(info)).await;
-        let named = replica.state.read(|live| Upload::oldest_named(live, NAMED_UPLOADS_AT_ONCE));
-        let (named, before) = (named.await?, replica.state.info());
+        replica.reach(move |info| info.uploads.named_objects > 0 || is_crowded(info)).await;
+        let named = replica.read(|live| Upload::oldest_named(live, NAMED_UPLOADS_AT_ONCE));
+        let (named, before) = (named.await?, replica.info());
         if !named.is_empty() {
             store_and_mark(replica, upload_groups(replica, named), Command::UploadsStored).await?;
             continue;
@@ -164,7 +159,7 @@ async fn store_uploads(replica: &Replica) -> io::Result<()> {
             }
             propose(replica, Command::ExpireUploads(staged_through)).await;
         }
-        if replica.state.info().uploads.expired_through == before.uploads.expired_through {
+        if replica.info().uploads.expired_through == before.uploads.expired_through {
             // An earlier leader's mark or an expiry took the work away.
             sleep(RETRY_PAUSE).await;
         }
@@ -174,7 +169,7 @@ async fn store_uploads(replica: &Replica) -> io::Result<()> {
 /// Copies the oldest held uploads to staging, where a land can still find their contents once they
 /// have expired. Returns the number up to which every held upload has been copied.
 async fn stage_oldest_uploads(replica: &Replica, held_bytes_max: u64) -> io::Result<UploadNumber> {
-    let choose = move |live: &LiveState| {
+    let choose = move |live: &dyn LiveTables| {
         let totals = StateInfo::read(live)?.uploads;
         let (mut chosen, mut through) = (Vec::new(), totals.expired_through);
         let mut excess_bytes = totals.unstored_bytes.saturating_sub(held_bytes_max);
@@ -188,10 +183,10 @@ async fn stage_oldest_uploads(replica: &Replica, held_bytes_max: u64) -> io::Res
         }
         Ok((chosen, through))
     };
-    let (chosen, through) = replica.state.read(choose).await?;
+    let (chosen, through) = replica.read(choose).await?;
     let stage = |group: Group| async move {
         let objects = Vec::from_iter(group.objects.into_iter().map(|(_, object)| object));
-        until_stored(replica, "stage uploads", || stage_overflow(replica, objects.clone())).await;
+        until_stored(replica, "stage uploads", || replica.stage_overflow(objects.clone())).await;
         Ok(())
     };
     upload_groups(replica, chosen)
@@ -210,8 +205,7 @@ fn upload_groups(
         if chosen.is_empty() {
             return io::Result::Ok(None);
         }
-        let (groups, rest) =
-            replica.state.read(move |live| read_uploads(live, chosen, grouping)).await?;
+        let (groups, rest) = replica.read(move |live| read_uploads(live, chosen, grouping)).await?;
         Ok(Some((stream::iter(groups).map(io::Result::Ok), rest)))
     });
     reads.try_flatten().boxed()
@@ -219,7 +213,7 @@ fn upload_groups(
 
 /// Reads whole uploads, until they have filled a group. Also returns the uploads that are left.
 fn read_uploads(
-    live: &LiveState,
+    live: &dyn LiveTables,
     mut chosen: VecDeque<UploadNumber>,
     grouping: Grouping,
 ) -> io::Result<(Vec<Group>, VecDeque<UploadNumber>)> {
@@ -262,7 +256,7 @@ impl Groups {
 
     fn add(
         &mut self,
-        live: &LiveState,
+        live: &dyn LiveTables,
         number: u64,
         area: Area,
         ids: Vec<ObjectId>,
@@ -315,18 +309,11 @@ async fn store_and_mark(
     marks.try_for_each_concurrent(MARKS_AT_ONCE, |run| propose(replica, mark(run)).map(Ok)).await
 }
 
-pub(crate) async fn propose(replica: &Replica, mark: Command) {
-    while let Err(cause) = replica.propose(mark.encode()).await {
-        tracing::debug!(%cause, "the log did not take a mark");
-        sleep(RETRY_PAUSE).await;
-    }
-}
-
 /// Returns once the store holds all of the group, however long that takes.
 async fn put(replica: Replica, group: Group) -> Vec<u64> {
     // If reading back falls behind, the backlog grows instead, and that has a bound.
-    let bytes_max = read_back::retained_bytes_max(&replica);
-    replica.state.reach(move |info| info.retained().bytes <= bytes_max).await;
+    let bytes_max = retained_bytes_max(&replica);
+    replica.reach(move |info| info.retained().bytes <= bytes_max).await;
     let mut by_area = BTreeMap::<Area, Vec<Object>>::new();
     for (area, object) in group.objects {
         by_area.entry(area).or_default().push(object);
@@ -334,8 +321,8 @@ async fn put(replica: Replica, group: Group) -> Vec<u64> {
     let replica = &replica;
     let puts = by_area.iter().map(|(area, objects)| {
         until_stored(replica, "put contents", move || async move {
-            replica.stores.check_is_recognised().await?;
-            replica.store.put_all_in(*area, objects.clone()).await
+            replica.stores().check_is_recognised().await?;
+            replica.store().put_all_in(*area, objects.clone()).await
         })
     });
     join_all(puts).await;
@@ -350,23 +337,8 @@ where
     let (began, report) = (Instant::now(), OnceLock::new());
     let note_failure = |_: &E| {
         if began.elapsed() >= PUT_PATIENCE {
-            report.get_or_init(|| replica.failing_puts.report());
+            report.get_or_init(|| replica.failing_puts().report());
         }
     };
     until_done(purpose, || put().inspect_err(note_failure)).await
-}
-
-/// Repeats a request until it succeeds. The blob store's client logs why requests fail.
-pub(crate) async fn until_done<T, E: Display, F>(purpose: &str, request: impl Fn() -> F) -> T
-where
-    F: Future<Output = Result<T, E>>,
-{
-    loop {
-        match request().await {
-            Ok(answer) => return answer,
-            Err(cause) => tracing::debug!(%cause, "write-behind cannot {purpose}; trying again"),
-        }
-        counter!("trunkline_write_behind_failures_total").increment(1);
-        sleep(RETRY_PAUSE).await;
-    }
 }

@@ -11,31 +11,31 @@ use trunkline_consensus::Role;
 use trunkline_state::{Command, StateInfo, TICKS_PER_WEEK};
 use trunkline_store::ownership::claims::collect_garbage;
 
-use crate::service::Replica;
+use crate::host::Replica;
 
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(10);
 
 /// Runs for as long as it is polled.
-pub(crate) async fn keep_collecting(replica: Replica) {
+pub async fn keep_collecting(replica: Replica) {
     tokio::join!(count_ticks(&replica), delete_closed_weeks(&replica));
 }
 
 fn tick_length(replica: &Replica) -> Duration {
-    Duration::from_secs(replica.limits.week_s.max(1)) / TICKS_PER_WEEK as u32
+    Duration::from_secs(replica.limits().week_s.max(1)) / TICKS_PER_WEEK as u32
 }
 
 fn is_leader(replica: &Replica) -> bool {
-    replica.log.status().borrow().role == Role::Leader
+    replica.log_status().borrow().role == Role::Leader
 }
 
 /// Every replica keeps time, so that a change of leader does not start the wait again.
 async fn count_ticks(replica: &Replica) {
     loop {
-        let seen = replica.state.info();
+        let seen = replica.info();
         gauge!("trunkline_staging_week").set(seen.week() as f64);
         let has_ticked = move |info: &StateInfo| info.ticks != seen.ticks;
         let mut wait = tick_length(replica);
-        while timeout(wait, replica.state.reach(has_ticked)).await.is_err() {
+        while timeout(wait, replica.reach(has_ticked)).await.is_err() {
             wait = wait.min(RETRY_PAUSE_MAX);
             if is_leader(replica) {
                 // If this fails, the next round proposes the same tick.
@@ -50,10 +50,10 @@ async fn count_ticks(replica: &Replica) {
 async fn delete_closed_weeks(replica: &Replica) {
     let mut deleted_before = 0;
     loop {
-        replica.state.reach(move |info| info.first_open_week() > deleted_before).await;
-        let first_open = replica.state.info().first_open_week();
+        replica.reach(move |info| info.first_open_week() > deleted_before).await;
+        let first_open = replica.info().first_open_week();
         if is_leader(replica) {
-            match collect_garbage(&replica.store, replica.trunk_id(), first_open).await {
+            match collect_garbage(replica.store(), replica.trunk_id(), first_open).await {
                 Ok(weeks) => {
                     counter!("trunkline_staging_weeks_deleted_total").increment(weeks.len() as u64);
                     if !weeks.is_empty() {

@@ -76,7 +76,7 @@ impl StoreWitness {
     }
 
     /// Fails unless the folder can be listed and written, as founding a new trunk requires.
-    pub(crate) async fn probe(&self) -> io::Result<()> {
+    pub async fn probe(&self) -> io::Result<()> {
         self.list_with_pointers().await?;
         let name = format!("{}/probe", self.folder);
         self.store.put_named(&name, Bytes::new()).await.map_err(io::Error::other)

@@ -1,6 +1,6 @@
 //! Gives each of two blob stores what only the other holds. The leader does it.
 //!
-//! New contents reach both stores through write-behind and [`read_back`]. This module is for a store
+//! New contents reach both stores through write-behind and [`read_back`](crate::read_back). This module is for a store
 //! that is new, or that was away for longer than the replicas could keep its contents. It compares the
 //! stores' listings, so it needs to know nothing of lands or drafts.
 //!
@@ -28,9 +28,10 @@ use trunkline_state::{
 use trunkline_store::ownership::partners::{note_partners, pair_id};
 use trunkline_store::{self as store, Area, BlobStore, Section};
 
-use crate::service::{Replica, erasing, stored_revocations, will_be_stored};
+use crate::host::Replica;
+use crate::retention::{find_lost, keep_time, sync_time, will_be_stored};
+use crate::seals;
 use crate::witness::POINTERS;
-use crate::{read_back, seals};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// How often the leader checks the stamps and the records, unless `stored_keep_s` is shorter.
@@ -65,7 +66,7 @@ impl Drop for Copies {
 
 /// Runs for as long as it is polled.
 pub(crate) async fn keep_matching(replica: &Replica) {
-    let Ok(pair) = Pair::try_from(replica.store.each()) else { return };
+    let Ok(pair) = Pair::try_from(replica.store().each()) else { return };
     let copies = Copies(gauge!("trunkline_content_copies"));
     copies.report(false);
     // A new leader may not have applied the last releases yet.
@@ -73,11 +74,11 @@ pub(crate) async fn keep_matching(replica: &Replica) {
         sleep(RETRY_PAUSE).await;
     }
     loop {
-        let batch = replica.state.info().retained().last_single_copy();
+        let batch = replica.info().retained().last_single_copy();
         let is_outdated = move |now: &StateInfo| now.retained().last_single_copy() != batch;
         tokio::select! {
             biased;
-            _ = replica.state.reach(is_outdated) => copies.report(false),
+            _ = replica.reach(is_outdated) => copies.report(false),
             () = keep_checking(replica, &pair, batch, &copies) => {}
         }
     }
@@ -86,7 +87,7 @@ pub(crate) async fn keep_matching(replica: &Replica) {
 async fn keep_checking(replica: &Replica, pair: &Pair, batch: RetainedNumber, copies: &Copies) {
     loop {
         let pause = match check(replica, pair, batch, copies).await {
-            Ok(()) => read_back::keep_time(replica).clamp(RETRY_PAUSE, CHECK_INTERVAL),
+            Ok(()) => keep_time(replica).clamp(RETRY_PAUSE, CHECK_INTERVAL),
             Err(cause) => {
                 tracing::debug!(%cause, "cannot compare the blob stores; trying again");
                 RETRY_PAUSE
@@ -104,7 +105,7 @@ async fn check(
 ) -> Result<()> {
     let name = stamp_name(replica);
     let stamps = join(read_stamp(replica, &pair[0]), read_stamp(replica, &pair[1])).await;
-    let location = format!(" at {:016x}", replica.store.location());
+    let location = format!(" at {:016x}", replica.store().location());
     let names_these_stores = |stamp: &Option<Bytes>| {
         stamp.as_ref().is_some_and(|stamp| stamp.ends_with(location.as_bytes()))
     };
@@ -125,7 +126,7 @@ async fn check(
     let stamps = [stamps.0?, stamps.1?];
     for store in pair {
         store.check_guards().await?;
-        replica.stores.check_is_not_retired(store).await?;
+        replica.stores().check_is_not_retired(store).await?;
     }
     if are_matched && !stamps.iter().all(names_these_stores) {
         // The same stores have new addresses, which needs no comparison.
@@ -136,15 +137,15 @@ async fn check(
         }
     }
     // No stamp shows that somebody has deleted objects, so the listings are compared once a week.
-    let (week_name, week) = (format!("{name}.week"), replica.state.info().week().to_string());
+    let (week_name, week) = (format!("{name}.week"), replica.info().week().to_string());
     let is_due = pair[0].get_named(&week_name).await?.is_none_or(|compared_in| compared_in != week);
     if are_matched && is_due {
         are_matched = are_equal(replica, pair).await?;
         copies.report(are_matched);
     }
-    erasing::request_if_older(replica).await;
+    replica.request_erasure_if_older().await;
     if !are_matched {
-        replica.extra_erasures.request();
+        replica.request_erasure();
         // A stamp from an earlier partner must not vouch for this one, should this one go down.
         try_join(pair[0].put_named(&name, Bytes::new()), pair[1].put_named(&name, Bytes::new()))
             .await?;
@@ -185,7 +186,7 @@ pub(crate) async fn raise_horizon(
     store: &BlobStore,
     wanted: RetainedNumber,
 ) -> Result<()> {
-    let dropped = replica.state.info().retained().released_through;
+    let dropped = replica.info().retained().released_through;
     let name_for = |batch| format!("{}.horizon-{}", stamp_name(replica), batch % HORIZON_NAMES);
     let text = store.get_named(&name_for(dropped)).await?.unwrap_or_default();
     let is_behind = String::from_utf8_lossy(&text).parse().unwrap_or(0) < dropped;
@@ -209,21 +210,21 @@ fn comparison_id(stamp: &Option<Bytes>, batch: RetainedNumber) -> Option<&[u8]> 
 /// Until then a revocation needs both stores of the replica that writes it, which may still have an
 /// earlier configuration. All earlier revocations are in these stores before any node may rely on them.
 async fn make_partners(replica: &Replica, pair: &Pair) -> Result<()> {
-    let (trunk, recorded) = (replica.trunk_id(), replica.state.info().store_pair);
+    let (trunk, recorded) = (replica.trunk_id(), replica.info().store_pair);
     if recorded.is_some() {
-        if pair_id(&replica.store, trunk).await? == recorded {
+        if pair_id(replica.store(), trunk).await? == recorded {
             return Ok(());
         }
         replica.propose(Command::RecordStorePair(None).encode()).await?;
         replica.confirm().await?;
     }
     for store in pair {
-        stored_revocations::fill(replica, store).await?;
+        replica.fill_revocations(store).await?;
     }
     let new_id = || u128::from_le_bytes(new_retry_id().0) as u64;
-    note_partners(&replica.store, trunk, new_id).await?;
-    let record = Command::RecordStorePair(pair_id(&replica.store, trunk).await?);
-    replica.propose(record.encode()).await.map(drop)
+    note_partners(replica.store(), trunk, new_id).await?;
+    let record = Command::RecordStorePair(pair_id(replica.store(), trunk).await?);
+    replica.propose(record.encode()).await
 }
 
 /// Copies the guard's records and the revocations. None of them ever changes.
@@ -284,7 +285,7 @@ async fn copy_objects_until_equal(replica: &Replica, pair: &Pair) {
         if unfinished.is_empty() {
             return;
         }
-        sleep(read_back::sync_time(replica).max(pause)).await;
+        sleep(sync_time(replica).max(pause)).await;
         pause = (2 * pause).clamp(RETRY_PAUSE / 4, SECTION_PAUSE_MAX);
         // A damaged content keeps this loop going until an operator has repaired it.
         copy_records(replica, pair).await.ok();
@@ -292,7 +293,7 @@ async fn copy_objects_until_equal(replica: &Replica, pair: &Pair) {
 }
 
 pub(crate) fn sections(replica: &Replica) -> Vec<Section> {
-    let staging = replica.state.info().open_weeks().map(Section::Staging);
+    let staging = replica.info().open_weeks().map(Section::Staging);
     (0..=u8::MAX).map(Section::Permanent).chain(staging).collect()
 }
 
@@ -330,12 +331,12 @@ async fn compare_section(
     }
     let (area, mut pass) = (section.area(), Pass::Equal);
     for (source, target, mut ids) in differences(pair, [first, second]) {
-        let tombstones = replica.state.tombstones();
+        let tombstones = replica.tombstones();
         ids.retain(|id| !tombstones.covers(*id));
-        let released = replica.state.read(move |live| without_pending(live, area, ids));
+        let released = replica.read(move |live| without_pending(live, area, ids));
         for batch in released.await.map_err(disk_error)?.chunks(BATCH_OBJECTS) {
             // An object may have reached both stores between the two listings.
-            let missing = read_back::find_lost(target, area, batch.to_vec()).await?;
+            let missing = find_lost(target, area, batch.to_vec()).await?;
             let mut objects = Vec::new();
             for (_, answer) in source.get_all_in(area, missing).concat().await {
                 match answer {

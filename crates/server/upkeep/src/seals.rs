@@ -26,8 +26,8 @@ use trunkline_store::ownership::labels::{Labels, Standing};
 use trunkline_store::ownership::partners::partner_id;
 use trunkline_store::{self as store, BlobStore};
 
-use crate::service::Replica;
-use crate::write_behind::{RETRY_PAUSE, propose, until_done};
+use crate::host::Replica;
+use crate::retry::{RETRY_PAUSE, propose, until_done};
 
 /// A copy of the folder can pass for the original for this long. What is put into it meanwhile is
 /// still retained when the original returns.
@@ -38,7 +38,7 @@ pub(crate) const SEAL_INTERVAL: Duration = Duration::from_secs(60);
 const SEALS_PER_TERM: u64 = 1_000_000_000;
 
 fn first_number_of_term(replica: &Replica) -> u64 {
-    replica.log.status().borrow().term * SEALS_PER_TERM
+    replica.log_status().borrow().term * SEALS_PER_TERM
 }
 
 /// The number of this trunk's newest seal, or 0.
@@ -71,7 +71,7 @@ impl Sealer {
 
     /// Returns once every later leader must use this replica's store, or one of its two.
     pub(crate) async fn establish_stores(&self, replica: &Replica) {
-        match replica.store.each().len() {
+        match replica.store().each().len() {
             1 => until_done("record the blob store", || self.record_stores(replica)).await,
             // A new store that is down must not hold up the recorded one.
             _ => wait_until_trusted(replica).await,
@@ -79,10 +79,10 @@ impl Sealer {
     }
 
     async fn record_stores(&self, replica: &Replica) -> Result<(), store::Error> {
-        let is_alone = replica.store.each().len() == 1;
+        let is_alone = replica.store().each().len() == 1;
         loop {
             wait_until_trusted(replica).await;
-            let (has_sealed, info) = (self.sealed_at.lock().await.is_some(), replica.state.info());
+            let (has_sealed, info) = (self.sealed_at.lock().await.is_some(), replica.info());
             // A single store is trusted only once it names no partner, so the other has been removed.
             if !has_sealed || is_alone && left_out(replica, &info).is_some() {
                 self.seal_after(replica, Instant::now()).await?;
@@ -99,21 +99,21 @@ impl Sealer {
         // Every content counts as retained once it has been put, whichever feature has made it.
         let activity =
             |info: &StateInfo| (info.retained().last, info.head, info.revocations_version);
-        while replica.store.each().iter().any(BlobStore::is_folder) {
-            let (info, now) = (replica.state.info(), Instant::now());
+        while replica.store().each().iter().any(BlobStore::is_folder) {
+            let (info, now) = (replica.info(), Instant::now());
             until_done("seal the folder", || self.seal_after(replica, now)).await;
             sleep(SEAL_INTERVAL).await;
             let is_due = move |now: &StateInfo| {
                 activity(now) != activity(&info) || now.seal.is_some_and(|it| it.left_out.is_some())
             };
-            replica.state.reach(is_due).await;
+            replica.reach(is_due).await;
         }
     }
 
     /// Returns once no copy of a folder from before this time passes for the store. Until then, reading
     /// a content back proves nothing.
     pub(crate) async fn outdate_copies(&self, replica: &Replica, before: Instant) {
-        match &replica.store.each()[..] {
+        match &replica.store().each()[..] {
             stores if !stores.iter().any(BlobStore::is_folder) => {}
             [_] => until_done("seal the folder", || self.seal_after(replica, before)).await,
             // A folder that is down must not hold up the other store.
@@ -123,17 +123,17 @@ impl Sealer {
 
     /// If the only store is a bucket, gives it a seal that is newer than every put so far.
     pub(crate) async fn seal_round(&self, replica: &Replica) -> Option<u64> {
-        if !replica.stores.is_only_a_bucket() {
+        if !replica.stores().is_only_a_bucket() {
             return None;
         }
         let put = || async {
             self.establish_stores(replica).await;
-            let info = replica.state.info();
+            let info = replica.info();
             let number =
                 recorded_number(replica, &info).max(self.last_round.load(Ordering::Relaxed)) + 1;
             self.last_round.store(number, Ordering::Relaxed);
             let required = read_back_number(replica, &info).unwrap_or(0);
-            replica.stores.put_seal(&replica.store, required, number).await.map(|()| number)
+            replica.stores().put_seal(replica.store(), required, number).await.map(|()| number)
         };
         Some(until_done("seal the bucket", put).await)
     }
@@ -156,13 +156,13 @@ impl Sealer {
 /// Makes the log require the seal of a round. The result is false if the bucket has lost that seal.
 pub(crate) async fn require_round(replica: &Replica, number: u64) -> bool {
     let read = || async {
-        let is_held = replica.stores.has_seal(number).await?;
-        replica.stores.check_may_hold_only_copy().await.map(|()| is_held)
+        let is_held = replica.stores().has_seal(number).await?;
+        replica.stores().check_may_hold_only_copy().await.map(|()| is_held)
     };
     if !until_done("read the seal back", read).await {
         return false;
     }
-    match replica.state.info().seal {
+    match replica.info().seal {
         Some(seal) if seal.number < number => {
             let seal = Seal { number, read_back: Some(number), ..seal };
             propose(replica, Command::RecordSeal(seal)).await;
@@ -181,28 +181,29 @@ async fn catch_up(replica: &Replica) {
 
 async fn wait_until_trusted(replica: &Replica) {
     catch_up(replica).await;
-    until_done("rely on the blob store", || replica.stores.check_may_hold_only_copy()).await
+    until_done("rely on the blob store", || replica.stores().check_may_hold_only_copy()).await
 }
 
 /// Seals every store, or one of two. A store is left out only if the other can name it.
 async fn put_next_seal(replica: &Replica) -> Result<Seal, store::Error> {
-    let (trunk, info, stores) = (replica.trunk_id(), replica.state.info(), replica.store.each());
+    let (trunk, info, stores) = (replica.trunk_id(), replica.info(), replica.store().each());
     let (previous, excused) = (recorded_number(replica, &info), left_out(replica, &info));
-    replica.stores.check_is_current().await?;
+    replica.stores().check_is_current().await?;
     for store in stores.iter().filter(|store| stores.len() > 1 && store.is_folder()) {
         // A leader with the old configuration can excuse a new folder only as its store's partner.
-        let is_new = replica.stores.standing_of(store).await.is_ok_and(|it| it != Standing::Used);
+        let is_new = replica.stores().standing_of(store).await.is_ok_and(|it| it != Standing::Used);
         if is_new && partner_id(store, trunk).await?.is_none() {
             return Err(store::Error::Unavailable("the new folder has no partner yet".into()));
         }
     }
     let number = first_number_of_term(replica).max(previous + 1);
-    let read_back = read_back_number(replica, &info).filter(|_| replica.stores.is_only_a_bucket());
+    let read_back =
+        read_back_number(replica, &info).filter(|_| replica.stores().is_only_a_bucket());
     let seal = Seal { trunk, number, left_out: None, locations: None, read_back };
     let (mut sealed, mut failure) = (Vec::new(), None);
     for store in &stores {
-        let put = |()| replica.stores.put_seal(store, read_back.unwrap_or(previous), number);
-        match replica.stores.check_is_not_retired(store).and_then(put).await {
+        let put = |()| replica.stores().put_seal(store, read_back.unwrap_or(previous), number);
+        match replica.stores().check_is_not_retired(store).and_then(put).await {
             Ok(()) => sealed.push(store),
             Err(cause) => failure = Some((store, cause)),
         }
@@ -234,10 +235,10 @@ pub(crate) async fn seal_if_missed(
     replica: &Replica,
     store: &BlobStore,
 ) -> Result<(), store::Error> {
-    let number = recorded_number(replica, &replica.state.info());
+    let number = recorded_number(replica, &replica.info());
     let newest = Labels::read(store).await?.newest_seal(replica.trunk_id());
     if number > 0 && newest < Some(number) && (newest.is_none() || !store.is_folder()) {
-        replica.stores.put_seal(store, 0, number).await?;
+        replica.stores().put_seal(store, 0, number).await?;
     }
     Ok(())
 }
