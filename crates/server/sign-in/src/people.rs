@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use oauth2::basic::{
-    BasicErrorResponse, BasicErrorResponseType, BasicRevocationErrorResponse,
-    BasicTokenIntrospectionResponse, BasicTokenType,
+    BasicErrorResponse, BasicRevocationErrorResponse, BasicTokenIntrospectionResponse,
+    BasicTokenType,
 };
 use oauth2::url::form_urlencoded::byte_serialize;
 use oauth2::{
@@ -323,16 +323,22 @@ impl People {
         })
     }
 
-    /// Only `invalid_grant` says something about the person. Any other error may pass, and must end no sign-in.
+    /// Providers refuse a grant under many names, such as Dex's `invalid_request`. So each refusal is final,
+    /// unless it blames the provider or this cluster's client, which can be mended and must end no sign-in.
     fn token_error(
         &self,
         error: RequestTokenError<Error, BasicErrorResponse>,
         if_invalid: &str,
     ) -> Error {
         match error {
-            RequestTokenError::ServerResponse(answer) => match answer.error() {
-                BasicErrorResponseType::InvalidGrant => failed(if_invalid),
-                _ => self.issuer.failure(answer),
+            RequestTokenError::ServerResponse(answer) => match answer.error().as_ref() {
+                "invalid_client"
+                | "unauthorized_client"
+                | "unsupported_grant_type"
+                | "server_error"
+                | "temporarily_unavailable"
+                | "slow_down" => self.issuer.failure(answer),
+                _ => failed(if_invalid),
             },
             RequestTokenError::Request(error) => error,
             RequestTokenError::Parse(cause, _) => {
@@ -348,7 +354,14 @@ impl<'a> oauth2::AsyncHttpClient<'a> for People {
     type Future = futures::future::BoxFuture<'a, Result<HttpResponse>>;
 
     fn call(&'a self, request: HttpRequest) -> Self::Future {
-        Box::pin(async { Ok(self.issuer.send(request).await?.map(without_unused_fields)) })
+        Box::pin(async {
+            let response = self.issuer.send(request).await?;
+            // Any other status is no verdict on the grant, whatever error the body names.
+            match response.status().as_u16() {
+                200 | 400 | 401 | 403 => Ok(response.map(without_unused_fields)),
+                _ => Err(self.issuer.failure(format!("it answered {}", response.status()))),
+            }
+        })
     }
 }
 

@@ -74,6 +74,10 @@ provider.use(async (context, next) => {
   if (has("barred") && isBarred(context.socket)) return context.socket.destroy();
   if (path == "/me" && (has("userinfo-fails") || hasOnce("userinfo-fails-once"))) return (context.status = 503);
   if (path.startsWith("/token") && has("basic-only") && !context.get("authorization")) return (context.status = 401);
+  if (path == "/token" && has("refusal")) {
+    const [status, error] = readFileSync("quirks/refusal", "utf8").split(" ");
+    return Object.assign(context, { status: Number(status), body: { error } });
+  }
   await next();
   if (path == "/token" && has("odd-numbers")) context.body.expires_in = "3600";
   if (path == "/token" && hasOnce("slow-token")) await new Promise((done) => setTimeout(done, 4000));

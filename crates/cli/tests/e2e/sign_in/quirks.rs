@@ -66,6 +66,22 @@ fn a_sign_in_outlasts_a_slow_renewal_an_unwritable_home_and_a_time_offline() {
 }
 
 #[test]
+fn a_refused_renewal_ends_the_sign_in_unless_the_provider_or_the_client_is_at_fault() {
+    let Some((cluster, _provider)) = start_with_addresses() else { return };
+    run_as(&cluster, "1", "trunkline login").ok();
+    wait_until_expired(&cluster, &current_token(&cluster, "1"));
+    let refused = |refusal| {
+        cluster.write("quirks/refusal", refusal);
+        run_as(&cluster, "1", "trunkline head")
+    };
+    for refusal in ["500 invalid_request", "401 invalid_client"] {
+        assert_eq!(refused(refusal).code(), 75, "{refusal}");
+    }
+    let run = refused("400 invalid_request");
+    assert!(run.code() == 1 && run.to_string().contains("trunkline login"), "{run}");
+}
+
+#[test]
 fn a_sign_in_outlasts_a_renewal_whose_answer_is_lost() {
     let Some((cluster, _provider)) = start_with_lifetime("4s") else { return };
     run_as(&cluster, "1", "trunkline login").ok();
