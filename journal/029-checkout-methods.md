@@ -2,7 +2,7 @@
 
 ## What holds today
 
-A checkout of many files is an overlay where the system allows it: a read-only EROFS image that points into the node cache, with overlayfs on top for the job's writes. Otherwise the files are written one by one.
+A checkout of many files is an overlay [if it asks for one](536-overlays-on-request.md) and the system allows it: a read-only EROFS image that points into the node cache, with overlayfs on top for the job's writes. Otherwise the files are written one by one.
 Since [a later decision](067-one-copy-of-each-file.md), jobs share pages instead of images, the preloader visits the image instead of the overlay, and no threads are pinned.
 
 ## The problem

@@ -1,6 +1,8 @@
 # 295. A tmpfs for each checkout in memory
 
-## What holds today
+**Superseded by [entry 536](536-overlays-on-request.md): `memory` now means `volatile`.**
+
+## What held in release 0.3.0
 
 `checkout --method memory` gives the job a new tmpfs, into which the node cache unpacks all files. Nothing is inherited, and nothing is handed on.
 The files count towards the node cache's memory limit until the kernel reports that it has freed the tmpfs.

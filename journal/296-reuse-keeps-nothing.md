@@ -2,7 +2,7 @@
 
 ## What holds today
 
-`checkout DIR --reuse` is a forced release that leaves DIR in place, followed by an ordinary checkout. That holds for every method.
+`checkout DIR --reuse` is a forced release followed by an ordinary checkout. That holds for every method. Since [a later decision](537-reuse-replaces-the-folder.md), DIR itself is replaced too.
 
 ## The problem
 
