@@ -114,6 +114,8 @@ fn open_browser(url: &str) {
     browser.arg(url).stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null());
     // Such programs also open files and other applications.
     if url.starts_with("https://") || url.starts_with("http://") {
-        thread::spawn(move || browser.status());
+        thread::spawn(move || {
+            trunkline_auth::withhold_descriptors().and_then(|()| browser.status())
+        });
     }
 }

@@ -59,14 +59,22 @@ pub fn save(ui: &Ui, account: &GitAccount<'_>, token: &str) -> Result {
         &format!("url={}\npassword={token}\n", account.url_with_user()),
     )?;
 
-    set_helper(ui, account, format!("store --file {}", quoted(&file)))
+    // Without TLS, this program must first check who has the gateway's port.
+    let helper = match account.gateway.starts_with("http://") {
+        true => own_helper("--saved ", &file, account)?,
+        false => format!("store --file {}", quoted(&file)),
+    };
+    set_helper(ui, account, helper)
 }
 
 /// Makes Git ask this program for the current token of a sign-in.
 pub fn use_login(ui: &Ui, account: &GitAccount<'_>, login_file: &Path) -> Result {
+    set_helper(ui, account, own_helper("", &login_file.to_string_lossy(), account)?)
+}
+
+fn own_helper(flags: &str, file: &str, account: &GitAccount<'_>) -> Result<String> {
     let program = quoted(&env::current_exe()?.to_string_lossy());
-    let (file, name) = (quoted(&login_file.to_string_lossy()), quoted(account.name));
-    set_helper(ui, account, format!("!{program} git-credential -- {file} {name}"))
+    Ok(format!("!{program} git-credential {flags}-- {} {}", quoted(file), quoted(account.name)))
 }
 
 /// Git runs a helper through the shell.

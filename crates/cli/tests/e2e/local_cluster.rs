@@ -6,7 +6,7 @@ use std::net::TcpListener;
 use insta::assert_snapshot;
 use rustix::process::Signal;
 
-use crate::harness::{Cluster, Running, Sandbox, wait_until};
+use crate::harness::{Cluster, Running, Sandbox, needs, wait_until};
 
 #[test]
 fn up_says_what_to_type_and_later_commands_need_no_settings() {
@@ -159,6 +159,70 @@ fn a_dead_node_whose_port_was_taken_is_named_and_the_others_run_on() {
     assert!(error["message"].as_str().unwrap().contains(&cluster.port(1).to_string()), "{error}");
     assert_eq!(cluster.node("replica-1"), replica);
     assert_eq!(cluster.node("cache-1").pid, None);
+}
+
+#[test]
+fn detached_nodes_keep_no_lock_of_their_caller() {
+    let cluster = Cluster::small();
+    let script = "trunkline down --dir cluster
+        flock lock trunkline up --detach --dir cluster; flock --nonblock lock true";
+    cluster.shell(script).ok();
+}
+
+/// Listens on the port `$1` as another user, asks each caller for a password, and prints all that it gets.
+const LISTENER: &str = r#"import os, socket, sys
+os.setuid(7)
+server = socket.create_server(("127.0.0.1", int(sys.argv[1])))
+print("listening", flush=True)
+while caller := server.accept()[0]:
+    caller.settimeout(1)
+    try:
+        print(caller.recv(9999), file=sys.stderr, flush=True)
+        caller.sendall(b"HTTP/1.1 401 No\r\nWWW-Authenticate: Basic\r\nConnection: close\r\n\r\n")
+    except OSError:
+        pass
+    caller.close()"#;
+
+#[test]
+fn another_user_who_has_the_port_of_a_stopped_node_gets_no_token() {
+    if !(needs::root() && needs::programs(&["git", "python3"])) {
+        return;
+    }
+    let cluster = Cluster::with("--replicas 1 --caches 2");
+    cluster.land("Start", &[("file", "text")]);
+    cluster.shell("mkdir -p home; git clone -q $(trunkline git-url) clone").ok();
+    let _listeners = ["cache-1", "git-1"].map(|name| {
+        cluster.stop(name, Signal::KILL);
+        let url = cluster.node(name).url;
+        let mut listener = cluster.command("python3");
+        listener.args(["-c", LISTENER, url.rsplit(':').next().unwrap()]);
+        let listener =
+            Running::start(listener.stderr(fs::File::create(cluster.path(name)).unwrap()));
+        listener.next_line();
+        listener
+    });
+    cluster.shell("trunkline cat file; trunkline checkout work").ok();
+    let only_there = format!("trunkline head --url {}", cluster.node("cache-1").url);
+    for command in [&*only_there, "no_proxy='*' git -C clone pull"] {
+        let run = cluster.shell(command);
+        assert!(run.code() != 0 && run.to_string().contains("belongs to the user 7"), "{run}");
+    }
+    assert!(cluster.read("cache-1").lines().all(|received| received == "b''"));
+    let from_git = cluster.read("git-1");
+    assert!(from_git.contains("GET") && !from_git.contains("Authorization"), "{from_git}");
+}
+
+/// These are the steps that docs/design/security.md gives to users who share a cluster.
+#[test]
+fn a_local_cluster_can_be_given_tls() {
+    let cluster = Cluster::start();
+    cluster.land("Start", &[("file", "text")]);
+    let script = "unset TRUNKLINE_URL TRUNKLINE_TOKEN; trunkline down --dir cluster >&2
+        sed -i 's/^tls = false/tls = true/' cluster/cluster.toml
+        trunkline init cluster/cluster.toml --dir cluster >&2; trunkline up --detach --dir cluster >&2
+        export TRUNKLINE_CONFIG=$PWD/cluster/client.toml; trunkline checkout work >&2
+        cd work; echo more > file; trunkline land -m More >&2; trunkline cat file; trunkline git-url | cut -c-5";
+    assert_eq!(cluster.shell(script).ok(), "more\nhttps\n");
 }
 
 #[test]

@@ -179,6 +179,11 @@ impl Endpoint {
         socket.set_nodelay(true).map_err(|cause| self.unreachable(&cause))?;
         grow_receive_buffer(socket.as_raw_fd()).map_err(|cause| self.unreachable(&cause))?;
         let Some((authorities, name)) = &self.tls else {
+            let own = socket.local_addr().map_err(|cause| self.unreachable(&cause))?;
+            let peer = socket.peer_addr().map_err(|cause| self.unreachable(&cause))?;
+            // This counts as a node that is down, so that whoever takes one port cannot stop the others' use.
+            trunkline_auth::check_local_peer(own, peer)
+                .map_err(|cause| self.unreachable(&cause))?;
             return Ok((Box::new(socket), round_trip));
         };
         let socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);

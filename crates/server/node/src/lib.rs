@@ -15,7 +15,6 @@ mod peer_tls;
 mod regional_cache;
 mod replica;
 mod search_node;
-mod socket_owner;
 
 pub use git_gateway::run_git_gateway;
 pub use regional_cache::run_regional_cache;

@@ -5,9 +5,8 @@ use std::net::SocketAddr;
 
 use async_trait::async_trait;
 use tokio::net::{TcpListener, TcpStream};
+use trunkline_auth::socket_owner;
 use trunkline_consensus::{Incoming, Link, Transport};
-
-use crate::socket_owner;
 
 /// Gives a link only to a process of this replica's own user. Every user of the machine can connect
 /// to a loopback port, and can listen on the port of a replica that is down.

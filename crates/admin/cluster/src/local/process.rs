@@ -64,6 +64,7 @@ pub fn start(node: &NodeFolder) -> Result<Child> {
     let spawn = |command_line: &[String]| {
         append(&node.config().with_extension("lock"))?;
         let log = append(&node.log())?;
+        trunkline_auth::withhold_descriptors()?;
         let mut command = Command::new(&command_line[0]);
         command.args(&command_line[1..]).process_group(0);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()

@@ -1,6 +1,5 @@
 //! One connection to a daemon, and starting and stopping a private daemon.
 
-use std::fs;
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
@@ -9,7 +8,7 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::io::{FdFlags, fcntl_setfd, retry_on_intr};
+use rustix::io::retry_on_intr;
 
 use super::Address;
 use crate::calls::{Access, Call, GetCluster};
@@ -66,7 +65,7 @@ impl Connection {
         if log.metadata()?.len() > LOG_BYTES_MAX {
             log.set_len(0)?;
         }
-        withhold_descriptors()?;
+        trunkline_auth::withhold_descriptors()?;
         daemon()?.current_dir("/").stdin(listener).stdout(Stdio::null()).stderr(log).spawn()?;
         Ok(Connection { stream, address: address.clone(), access: None })
     }
@@ -167,18 +166,4 @@ pub fn stop(cache_folder: &Path) -> Result<bool> {
     let _ = stream.write_all(&wire::STOP).and_then(|()| stream.read(&mut [0]));
     home.lock(RUNNING_LOCK)?;
     Ok(true)
-}
-
-/// Keeps the pipes and locks that this process inherited from a daemon that would hold them for
-/// days, while whoever ran the command waits for them to close.
-#[expect(unsafe_code, reason = "inherited descriptors have no owner to borrow them from")]
-fn withhold_descriptors() -> io::Result<()> {
-    for entry in fs::read_dir("/proc/self/fd")? {
-        if let Some(Ok(number @ 3..)) = entry?.file_name().to_str().map(str::parse) {
-            // SAFETY: only a flag is set, which every descriptor that Rust opens has already. If
-            // the number has been closed meanwhile, the call fails and does nothing.
-            let _ = fcntl_setfd(unsafe { BorrowedFd::borrow_raw(number) }, FdFlags::CLOEXEC);
-        }
-    }
-    Ok(())
 }

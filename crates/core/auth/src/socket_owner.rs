@@ -16,14 +16,14 @@ const USER_AT: usize = 64;
 const INODE_AT: usize = 68;
 
 /// The user whose socket listens on `address`.
-pub(crate) fn of_listener(address: SocketAddr) -> io::Result<Option<u32>> {
+pub fn of_listener(address: SocketAddr) -> io::Result<Option<u32>> {
     let nowhere: IpAddr =
         if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
     of_connection(address, SocketAddr::new(nowhere, 0))
 }
 
 /// The user whose socket is bound to `local` and connected to `remote`. `None` if no process holds one.
-pub(crate) fn of_connection(local: SocketAddr, remote: SocketAddr) -> io::Result<Option<u32>> {
+pub fn of_connection(local: SocketAddr, remote: SocketAddr) -> io::Result<Option<u32>> {
     let reply = ask_kernel(&request(local, remote))?;
     let (header, body) = reply.split_at(HEADER_BYTES);
     let word = |at: usize| [body[at], body[at + 1], body[at + 2], body[at + 3]];
