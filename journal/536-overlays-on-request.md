@@ -24,6 +24,7 @@ With `xino=on`, the kernel puts a layer's number into the top bits, so every che
 
 Only the first was built. The others follow from how overlayfs and EROFS compute the numbers.
 
-**The cost is `du -x`,** which skips each file whose device differs from its root's. It gave 76 KiB for a folder of 8,840 KiB. `find -xdev`, `tar --one-file-system` and `cp -ax` compare only folders, and stay right.
-No setting gives both. A build that silently leaves out files is worse than a size that is too small.
+**One cost is `du -x`,** which skips each file whose device differs from its root's. It gave 76 KiB for a folder of 8,840 KiB. `find -xdev`, `tar --one-file-system` and `cp -ax` compare only folders, and stay right.
+**The other is that a folder's number lasts only while the kernel caches the folder.** This was overlooked at first, and an older test of mounts showed it. GNU tar makes some symlinks last, and then fails if their folder's number has changed.
+No setting avoids both these costs and the rounding. A build that always and silently leaves out files is worse than a size that is too small, or an error when memory is short.
 A lower layer that chooses its own numbers, as a FUSE server can, could space them and turn `xino` on again.
