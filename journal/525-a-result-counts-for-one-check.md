@@ -31,6 +31,7 @@ Folders and check names may both hold colons, and names such as `test:unit` are 
 
 A first design indexed every full name. With the largest allowed policies that index could take gigabytes, since a folder's path may have 4 KiB. The index now holds only bare names, and a full name is looked up by its folder.
 It is built on first use after a policy changes, from files that stay parsed. A land that would have to build it is judged on a worker thread.
+With 3,000 policies that all define `test`, a save, a result, a submit and a direct land took no longer than before: medians of 20 to 45 ms against 28 to 55 ms, in debug builds on a busy machine. That only rules out a large cost.
 
 ## What it costs
 

@@ -331,7 +331,8 @@ impl<'a> Governed<'a> {
                 let mut what = if owners.is_empty() {
                     format!("{count} from anyone who is not an author")
                 } else if has_group || who.len() >= missing as usize {
-                    format!("{count} from an owner who is not an author ({listed})")
+                    let others = Vec::from_iter(owners.difference(&approved).copied()).join(", ");
+                    format!("{count} from an owner who is not an author ({others})")
                 } else {
                     format!(
                         "{count}, but too few of the owners ({listed}) can still give one; ask an \

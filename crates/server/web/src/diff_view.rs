@@ -2,6 +2,7 @@
 
 use http::Uri;
 use maud::{Markup, html};
+use trunkline_model::RefName;
 
 use crate::code::{line_pager, mode_name, mode_tag};
 use crate::diff::{Excerpt, Numbers, Stretch};
@@ -44,6 +45,8 @@ pub(crate) struct DiffView<'a> {
     /// The address of the page with all files. A file's own page has the file's path after it.
     pub(crate) address: String,
     pub(crate) is_one_file: bool,
+    /// The release branch that the change is for.
+    pub(crate) branch: Option<&'a RefName>,
     pub(crate) colours: Colours,
 }
 
@@ -101,7 +104,7 @@ impl DiffView<'_> {
                     @if cuts_a_change {
                         p.note.warning {
                             "A changed line is cut off, because it is too long. To see all of it, run "
-                            code { "trunkline diff --from " (edit.old_at) " --to " (edit.new_at) } "."
+                            code { "trunkline diff --from " (text::revision(edit.old_at, self.branch)) " --to " (text::revision(edit.new_at, self.branch)) } "."
                         }
                     }
                     @match &edit.body {

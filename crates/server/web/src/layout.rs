@@ -7,7 +7,7 @@ use http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE};
 use http::{HeaderValue, Uri};
 use maud::{DOCTYPE, Markup, html};
 use trunkline_http::ApiResult;
-use trunkline_model::Seq;
+use trunkline_model::{RefName, Seq, VersionNumber};
 use trunkline_protocol::{Error, ErrorCode};
 use trunkline_repo::Repo;
 
@@ -98,10 +98,22 @@ pub(crate) fn fragment(markup: Markup) -> ApiResult {
     Ok(Html(markup.into_string()).into_response())
 }
 
+/// What a place holds.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Holds {
+    File,
+    Folder,
+    Nothing,
+}
+
 /// The path, its pages (`current` among them), and a way to another revision.
-pub(crate) fn place_bar(place: &Place, current: &str, is_file: bool) -> Markup {
-    let revision = place.revision_text();
-    let mut tabs = vec![("tree", if is_file { "File" } else { "Folder" })];
+pub(crate) fn place_bar(place: &Place, current: &str, holds: Holds) -> Markup {
+    let (revision, is_file) = (place.revision_text(), holds == Holds::File);
+    let mut tabs = match holds {
+        Holds::File => vec![("tree", "File")],
+        Holds::Folder => vec![("tree", "Folder")],
+        Holds::Nothing => Vec::new(),
+    };
     if place.at.layer().is_none() {
         tabs.push(("log", "History"));
         tabs.extend(is_file.then_some(("blame", "Blame")));
@@ -117,7 +129,7 @@ pub(crate) fn place_bar(place: &Place, current: &str, is_file: bool) -> Markup {
                 @for (page, name) in tabs {
                     a href=(place.link(page)) aria-current=[(page == current).then_some("page")] { (name) }
                 }
-                @if !is_file { a href=(place.link("search")) { "Search" } }
+                @if holds == Holds::Folder { a href=(place.link("search")) { "Search" } }
                 @if let Some(version) = place.at.version() { a href=(review_link(version)) { "Review" } }
                 @if is_file { a href=(place.link("raw")) { "Download" } }
             }
@@ -153,9 +165,26 @@ pub(crate) fn other_fields(uri: &Uri, own_name: &str) -> Markup {
     }
 }
 
-pub(crate) fn number(seq: Seq) -> Markup {
+pub(crate) fn number(seq: Seq, branch: Option<&RefName>) -> Markup {
     let page = if seq.is_branch_start() { "log" } else { "change" };
-    html! { a.seq href=(link(page, seq, b"")) { (seq) } }
+    html! { a.seq href=(link(page, seq, b"")) { (text::revision(seq, branch)) } }
+}
+
+/// A message of the queue, in which the drafts that an entry waits for are links.
+pub(crate) fn queue_message(message: &str) -> Markup {
+    const LIST_START: &str = "; it waits for ";
+    let (start, list) = message.split_at(message.rfind(LIST_START).unwrap_or(message.len()));
+    html! {
+        (text::name(start.as_bytes()))
+        @for word in list.split_inclusive([' ', ',', ';']) {
+            @let name = word.trim_end_matches([' ', ',', ';']);
+            @if let Ok(version) = name.parse::<VersionNumber>() {
+                a href=(review_link(version)) { (name) } (word[name.len()..])
+            } @else {
+                (text::name(word.as_bytes()))
+            }
+        }
+    }
 }
 
 pub(crate) async fn unknown_address() -> ApiResult {

@@ -88,6 +88,7 @@ fn router(auth: &AuthLayer, web: Arc<Web>) -> Router {
         .route("/queue", page(get(queue::queue)))
         .route("/branches", page(get(releases::branches)))
         .route("/tags", page(get(releases::tags)))
+        .route("/tag/{*name}", page(get(releases::tag)))
         .route("/drafts", page(get(drafts::drafts)))
         .route("/draft/{*id}", read(get(drafts::newest)))
         .route("/review/{*place}", page(get(review::review)))

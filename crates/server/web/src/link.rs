@@ -31,7 +31,8 @@ impl Place {
 
     /// The same path at another number.
     pub(crate) fn when(&self, at: Seq) -> Self {
-        Place { at: at.into(), path: self.path.clone(), branch: None }
+        let branch = self.branch.clone().filter(|_| at.is_on_branch());
+        Place { at: at.into(), path: self.path.clone(), branch }
     }
 
     /// The number, for a page that shows history.
@@ -42,7 +43,7 @@ impl Place {
     }
 
     pub(crate) fn revision_text(&self) -> String {
-        self.at.text_on(self.branch.as_ref().filter(|_| self.at.stated_seq().is_some()))
+        text::revision(self.at, self.branch.as_ref())
     }
 
     pub(crate) fn link(&self, page: &str) -> String {
@@ -153,10 +154,11 @@ pub(crate) fn review_link(version: VersionNumber) -> String {
 }
 
 /// The parts of a query that pages know. A link keeps them when it changes one of them.
-const QUERY_NAMES: [&str; 14] = [
+const QUERY_NAMES: [&str; 15] = [
     "state",
     "author",
     "reviewer",
+    "awaiting",
     "path",
     "against",
     "view",

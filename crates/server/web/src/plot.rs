@@ -8,7 +8,7 @@ use crate::survey::WINDOW;
 
 const WIDTH: f64 = 520.0;
 const HEIGHT: f64 = 120.0;
-/// As many as the stylesheet has.
+/// As many as the stylesheet has. Further series are dashed, and then dotted.
 const COLOUR_COUNT: usize = 6;
 
 pub(crate) struct Series {
@@ -32,12 +32,12 @@ pub(crate) fn plot(title: &str, unit: &str, all: &[Series]) -> Markup {
                 text y=(HEIGHT + 17.0) { (WINDOW.as_secs()) " s ago" }
                 text x=(WIDTH) y=(HEIGHT + 17.0) text-anchor="end" { "now" }
                 @for (index, series) in all.iter().enumerate() {
-                    path class={ "hue" (index % COLOUR_COUNT) } d=(path(series, top)) {}
+                    path class=(style(index)) d=(path(series, top)) {}
                 }
             }
             .legend {
                 @for (index, Series { name, points }) in all.iter().enumerate() {
-                    span class={ "hue" (index % COLOUR_COUNT) } {
+                    span class=(style(index)) {
                         (name) " "
                         b { @match points.last() {
                             Some((_, Some(value))) => ((value * 10.0).round() / 10.0),
@@ -58,6 +58,10 @@ fn round_up(value: f64) -> f64 {
         .into_iter()
         .find(|top| *top >= value)
         .unwrap_or(10.0 * power)
+}
+
+fn style(index: usize) -> String {
+    format!("hue{} stroke{}", index % COLOUR_COUNT, index / COLOUR_COUNT % 3)
 }
 
 fn path(series: &Series, top: f64) -> String {

@@ -3,7 +3,7 @@
 use std::fmt::Write;
 use std::time::{Duration, UNIX_EPOCH};
 
-use trunkline_model::{RepoPath, Timestamp, is_deceptive};
+use trunkline_model::{RefName, RepoPath, Revision, Seq, Timestamp, is_deceptive};
 
 pub(crate) const LINE_BYTES_MAX: usize = 1000;
 /// The last second of the year 9999.
@@ -61,6 +61,12 @@ pub(crate) fn extension(path: &RepoPath) -> String {
 
 pub(crate) fn is_binary(bytes: &[u8]) -> bool {
     bytes[..bytes.len().min(8000)].contains(&0)
+}
+
+/// A revision as commands accept it. `branch` is the one that the page is about.
+pub(crate) fn revision(at: impl Into<Revision>, branch: Option<&RefName>) -> String {
+    let at = at.into();
+    at.text_on(branch.filter(|_| at.stated_seq().is_some_and(Seq::is_on_branch)))
 }
 
 pub(crate) fn size(bytes: u64) -> String {

@@ -21,10 +21,10 @@ fn an_author_enters_the_queue_and_sees_why_the_draft_waits_and_why_it_was_ejecte
     browser.sign_in(&team.ada.token, "ada");
     browser.open("/review/d2");
     browser.click("button[value=submit]");
-    browser.wait_for(".need", "it waits for \"first\"");
+    browser.wait_for(".need", "it waits for d1");
 
     team.candidate("%3Cb%3Esecond");
-    browser.click(".need a");
+    browser.click(".need a.details");
     browser.wait_for(".queue .why", "`test` must pass on c2");
     assert_eq!(browser.texts(".queue .subject"), ["Change first", "<b>Second"]);
     browser.screenshot("queue");

@@ -1,6 +1,6 @@
 //! Answers questions about the queue, on any replica.
 
-use trunkline_model::{ChangeId, EntryState, Selection, codec};
+use trunkline_model::{ChangeId, EntryState, Selection, VersionNumber, codec};
 use trunkline_policy::paths_need;
 use trunkline_protocol::{
     Caller, EntryStatus, Error, Need, NeedKind, QueuePage, QueueQuery, Result,
@@ -54,13 +54,14 @@ pub(crate) fn entry_status(
 
 pub(super) fn status_of(line: &Line, entry: &QueueEntry) -> EntryStatus {
     let awaited = line.waits_for(entry, NAMED_ENTRIES_MAX);
-    let waits_for = Vec::from_iter(awaited.into_iter().map(|ahead| ahead.id.clone()));
+    let waits_for = Vec::from_iter(awaited.iter().map(|ahead| ahead.id.clone()));
+    let versions = Vec::from_iter(awaited.iter().map(|ahead| ahead.version));
     EntryStatus {
         id: entry.id.clone(),
         version: entry.version,
         state: entry.state,
         candidate: entry.candidate,
-        message: why_it_waits(entry, &waits_for),
+        message: why_it_waits(entry, &versions),
         waits_for,
         submitter: entry.submitter.clone(),
         restarts: entry.restarts,
@@ -69,7 +70,7 @@ pub(super) fn status_of(line: &Line, entry: &QueueEntry) -> EntryStatus {
     }
 }
 
-fn why_it_waits(entry: &QueueEntry, waits_for: &[ChangeId]) -> String {
+fn why_it_waits(entry: &QueueEntry, waits_for: &[VersionNumber]) -> String {
     let mut parts = vec![match entry.state {
         EntryState::Waiting => "it has a place, and no candidate yet".to_owned(),
         EntryState::Testing => format!(
@@ -88,7 +89,7 @@ fn why_it_waits(entry: &QueueEntry, waits_for: &[ChangeId]) -> String {
     if !waits_for.is_empty() {
         let (others, nearest) =
             waits_for.split_at(waits_for.len().saturating_sub(MESSAGE_ENTRIES_MAX));
-        let names = Vec::from_iter(nearest.iter().map(|id| format!("{:?}", id.as_str())));
+        let names = Vec::from_iter(nearest.iter().map(ToString::to_string));
         let more = if others.is_empty() { "" } else { " and others" };
         parts.push(format!("it waits for {}{more}", names.join(", ")));
     }

@@ -68,7 +68,8 @@ pub(crate) async fn change(
     let render = move || {
         let address = link("change", at, b"");
         let pager = pager(&address, &uri, page.next.as_ref().map(RepoPath::as_bytes));
-        let mut view = DiffView { uri: &uri, address, is_one_file, colours };
+        let mut view =
+            DiffView { uri: &uri, address, is_one_file, colours, branch: place.branch.as_ref() };
         let content = html! {
             (heading(&summary, place.branch.as_ref(), head, review))
             (pager)
@@ -118,7 +119,7 @@ fn heading(
     let shown = Vec::from_iter(body.by_ref().take(MESSAGE_LINES_MAX)).join("\n");
     html! {
         .bar {
-            h1 { (layout::number(*seq)) (text::subject(&header.message)) }
+            h1 { (layout::number(*seq, branch)) (text::subject(&header.message)) }
             nav.tabs {
                 @if seq.number() > 1 { a href=(link("change", Seq(seq.0 - 1), b"")) { "Before" } }
                 @if *seq < head { a href=(link("change", seq.next(), b"")) { "After" } }

@@ -24,7 +24,7 @@ pub(crate) async fn page(State(web): Site, Extension(repo): Extension<Repo>) -> 
         NodeRole::Cache => {
             "The replicas, the caches of this region, the Git gateways and the search nodes."
         }
-        _ => "This replica alone. A regional cache's page shows the other nodes too.",
+        _ => "The nodes that this replica knows.",
     };
     let content = html! {
         .bar { h1 { "Cluster" } button #pulse { "Live" } }

@@ -103,6 +103,7 @@ async fn filtered(repo: &Repo, uri: &Uri, state: DraftState) -> Result<Markup> {
     Ok(html! {
         form.filters {
             input type="hidden" name="state" value=(state);
+            @if query_text(uri, "awaiting").is_some() { input type="hidden" name="awaiting" value="1"; }
             @for (name, label) in [("author", "Author"), ("reviewer", "Reviewer"), ("path", "File or folder")] {
                 input name=(name) placeholder=(label) aria-label=(label) value=[query_text(uri, name)];
             }
@@ -152,7 +153,7 @@ fn tags(draft: &DraftSummary) -> Markup {
     let has_failed = draft.failed_checks.is_some();
     html! {
             @if let Some(branch) = &draft.branch { span.tag { "for " (branch) } }
-            @if let Some(seq) = draft.seq { span.tag { "landed as " (seq) } }
+            @if let Some(seq) = draft.seq { span.tag { "landed as " (text::revision(seq, draft.branch.as_ref())) } }
             @if let Some(parent) = draft.newest.parent { a.tag href=(review_link(parent)) { "on top of " (parent) } }
         @if approvals > 0 { span.tag.added { (text::count(approvals as u64, "approval")) } }
             @if draft.waiting.is_some() { span.tag { "submit waiting" } }

@@ -17,7 +17,7 @@ use trunkline_repo::{Repo, unless_purged};
 use super::files_at;
 use crate::code::{self, TEXT_BYTES_MAX, line_pager, mode_tag};
 use crate::highlight::{Colours, question};
-use crate::layout::{self, PAGE_LINES, Section, place_bar};
+use crate::layout::{self, Holds, PAGE_LINES, Section, place_bar};
 use crate::link::{Place, query};
 use crate::{Site, Web, markdown, text};
 
@@ -88,7 +88,8 @@ pub(super) async fn show(
     let is_document = is_plain_file && !is_binary && markdown::fits(&path, file);
     if is_document && query(&uri, "view") != b"source" {
         let render = move || {
-            let content = html! { (place_bar(&place, "tree", true)) (document(&place, &bytes)) };
+            let content =
+                html! { (place_bar(&place, "tree", Holds::File)) (document(&place, &bytes)) };
             layout::page(&repo, Section::Files, &place.title(), content)
         };
         return budget.compute(render).await?;
@@ -105,7 +106,7 @@ pub(super) async fn show(
     let render = move || {
         let pager = line_pager(&uri, skipped + PAGE_LINES < line_count);
         let content = html! {
-            (place_bar(&place, if blame.is_some() { "blame" } else { "tree" }, true))
+            (place_bar(&place, if blame.is_some() { "blame" } else { "tree" }, Holds::File))
             section.card {
                 .caption {
                     (mode_tag(file.mode))
@@ -144,7 +145,7 @@ pub(super) async fn show(
 /// The page of a purged file still leads to its history, where its other versions are.
 fn purged_page(repo: &Repo, place: &Place, tab: &str) -> ApiResult {
     let content = html! {
-        (place_bar(place, tab, true))
+        (place_bar(place, tab, Holds::File))
         p #problem .card.empty { "An administrator has purged this version of the file." }
     };
     let page = layout::page(repo, Section::Files, &place.title(), content)?;
@@ -179,7 +180,7 @@ fn writer(file: &Place, blame: &Blame, index: usize, first_on_page: usize) -> Op
     let land = &blame.lands[blame.lands.binary_search_by(|land| seq.cmp(&land.seq)).ok()?].header;
     Some(html! {
         a href=(file.when(seq).link("change")) title=(text::day_and_time(land.time).0) {
-            span.seq { @if blame.missing_versions.iter().flatten().any(|it| it.counted_as == seq) { "?" } (seq) }
+            span.seq { @if blame.missing_versions.iter().flatten().any(|it| it.counted_as == seq) { "?" } (file.when(seq).revision_text()) }
             span.subject { (text::subject(&land.message)) }
             @let authors = text::subject(&land.author_names());
             span.author title=(authors) { (authors) }

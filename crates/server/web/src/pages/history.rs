@@ -5,13 +5,12 @@ use axum::response::IntoResponse;
 use http::{StatusCode, Uri};
 use maud::{Markup, html};
 use trunkline_http::ApiResult;
-use trunkline_model::Seq;
+use trunkline_model::{PathEntry, Seq};
 use trunkline_protocol::{Freshness, LogRequest, Result, Summary};
 use trunkline_repo::Repo;
 
-use super::files_at;
 use crate::edits::PAGE_FILES;
-use crate::layout::{self, Section, place_bar};
+use crate::layout::{self, Holds, Section, place_bar};
 use crate::link::{Place, encode, link, query_number};
 use crate::text;
 
@@ -56,11 +55,15 @@ pub(crate) async fn log(place: Place, Extension(repo): Extension<Repo>) -> ApiRe
     // Before a rename, the history goes on under the old name.
     let source = revisions.last().and_then(|it| Some((it.summary.seq, it.source.clone()?)));
     let lands = Vec::from_iter(revisions.into_iter().map(|revision| revision.summary));
-    let is_file = files_at(&repo, place.at, &[&place.path]).await?[0].is_some();
+    let holds = match repo.find(place.at, &place.path).await? {
+        Some(PathEntry::File(_)) => Holds::File,
+        None if !place.path.is_root() => Holds::Nothing,
+        _ => Holds::Folder,
+    };
     let content = html! {
-        (place_bar(&place, "log", is_file))
-        @if lands.is_empty() { p.empty { "No land up to " (place.at) " touched this." } }
-        (list(&place, &lands, seq, is_file))
+        (place_bar(&place, "log", holds))
+        @if lands.is_empty() { p.empty { "No land up to " (place.revision_text()) " touched this." } }
+        (list(&place, &lands, seq, holds == Holds::File))
         @if let Some((seq, path)) = source {
             .pager {
                 a.button rel="next" href=(link("log", Seq(seq.0 - 1), path.as_bytes())) {
@@ -111,7 +114,7 @@ fn list(place: &Place, lands: &[Summary], seen: Seq, is_file: bool) -> Markup {
             ol.lands {
                 @for Summary { seq, header, change_count, .. } in lands {
                     li.fresh[*seq > seen] {
-                        (layout::number(*seq))
+                        (layout::number(*seq, place.branch.as_ref()))
                         a.subject href=(diff_link(*seq, *change_count)) { (text::subject(&header.message)) }
                         span.author { (text::subject(&header.author_names())) }
                         span.faint.files { (text::count(*change_count, "file")) }

@@ -44,7 +44,7 @@ pub(crate) async fn queue(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResu
                         }
                     }
                     span.author { (text::subject(entry.submitter.person())) }
-                    span.why.faint { (text::name(entry.message.as_bytes())) }
+                    span.why.faint { (layout::queue_message(&entry.message)) }
                 }
             }
             @if page.entries.is_empty() { li.faint { "No entry waits here." } }

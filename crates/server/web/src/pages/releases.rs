@@ -1,11 +1,12 @@
-//! The lists of release branches and of tags.
+//! The lists of release branches and of tags, and the page of one tag.
 
 use axum::Extension;
+use axum::extract::Path;
 use http::Uri;
 use maud::{Markup, html};
 use trunkline_http::ApiResult;
 use trunkline_model::{Branch, RefName};
-use trunkline_protocol::{ReleaseQuery, Releases, Result};
+use trunkline_protocol::{Error, ReleaseQuery, Releases, Result};
 use trunkline_repo::Repo;
 
 use crate::layout::{self, Section, pager};
@@ -19,7 +20,7 @@ pub(crate) async fn branches(Extension(repo): Extension<Repo>, uri: Uri) -> ApiR
     let rows = html! {
         @for Branch { name, base, head, is_closed, .. } in &found.branches {
             li {
-                (layout::number(*head))
+                (layout::number(*head, None))
                 a.subject href=(named_link("log", name.as_str(), b"")) { (name) }
                 span.author { "from trunk " (base) }
                 span.faint.files { (text::count(head.number(), "land")) }
@@ -36,8 +37,8 @@ pub(crate) async fn tags(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResul
     let rows = html! {
         @for tag in &found.tags {
             li {
-                (layout::number(tag.at))
-                a.subject href=(link("log", tag.at, b"")) { b { (tag.name) } " " (text::subject(&tag.message)) }
+                (layout::number(tag.at, None))
+                a.subject href=(named_link("tag", tag.name.as_str(), b"")) { b { (tag.name) } " " (text::subject(&tag.message)) }
                 span.author { (tag.branch.as_ref().map_or("trunk", RefName::as_str)) }
                 span.faint.files { (text::day_and_time(tag.time).0) }
                 span {}
@@ -46,6 +47,30 @@ pub(crate) async fn tags(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResul
         }
     };
     page(&repo, &uri, "Tags", rows, next)
+}
+
+pub(crate) async fn tag(Path(name): Path<String>, Extension(repo): Extension<Repo>) -> ApiResult {
+    let found = repo.releases(ReleaseQuery::Named(name.parse()?, None)).await?;
+    let tag =
+        found.tags.first().ok_or_else(|| Error::not_found(format!("there is no tag {name}")))?;
+    let (day, time) = text::day_and_time(tag.time);
+    let message = Vec::from_iter(text::lines(tag.message.as_bytes()).map(text::line)).join("\n");
+    let content = html! {
+        .bar {
+            h1 { "Tag " (tag.name) }
+            nav.tabs {
+                a href=(link("log", tag.at, b"")) { "History" }
+                a href=(link("tree", tag.at, b"")) { "Browse" }
+            }
+        }
+        @if !message.trim().is_empty() { pre.message { (message.trim_matches('\n')) } }
+        p.facts {
+            b { (text::subject(&tag.created_by)) }
+            span { (day) " " (time) " UTC" }
+            span { "at " (layout::number(tag.at, tag.branch.as_ref())) }
+        }
+    };
+    layout::page(&repo, Section::Releases, &format!("Tag {}", tag.name), content)
 }
 
 async fn read_page(

@@ -65,6 +65,9 @@ pub(crate) async fn search(place: Place, Extension(repo): Extension<Repo>, uri: 
             }
             button { "Search" }
         }
+        @if glob.as_ref().is_some_and(|glob| glob.trim().contains(' ')) {
+            p.note { "The box for files takes one pattern, and its spaces count. For several kinds of file, write " code { "*.{rs,md}" } "." }
+        }
         (results)
     };
     layout::page(&repo, Section::Files, &format!("Search {}", place.title()), content)

@@ -12,7 +12,7 @@ use trunkline_repo::Repo;
 
 use super::{file, files_at};
 use crate::code::{self, mode_tag};
-use crate::layout::{self, Section, pager, place_bar};
+use crate::layout::{self, Holds, Section, pager, place_bar};
 use crate::link::{Place, encode, encode_revision, query, query_text};
 use crate::{Site, markdown, text};
 
@@ -37,8 +37,9 @@ pub(crate) async fn tree(
         page.items.sort_by_key(|(_, found)| *found != PathEntry::Folder);
     }
     let (folder, next) = (place.link("tree"), page.next.as_ref().map(Name::as_bytes));
+    let tombstones = repo.tombstones()?;
     let content = html! {
-        (place_bar(&place, "tree", false))
+        (place_bar(&place, "tree", Holds::Folder))
         (pager(&folder, &uri, next))
         ul.entries.card {
             @for (name, found) in &page.items {
@@ -46,6 +47,7 @@ pub(crate) async fn tree(
                     a href={ (folder) "/" (encode(name.as_bytes())) } { (text::name(name.as_bytes())) }
                     @if let PathEntry::File(file) = found {
                         (mode_tag(file.mode))
+                        @if tombstones.covers(file.content) { span.tag.removed { "purged" } }
                         span.faint { (text::size(file.size)) }
                     }
                 }

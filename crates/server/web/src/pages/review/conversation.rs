@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use maud::{Markup, html};
 use trunkline_model::{
-    Comment, ContentId, DraftEvent, DraftEventKind, FileEntry, Revision, Timestamp, Vote,
+    Comment, ContentId, DraftEvent, DraftEventKind, FileEntry, RefName, Revision, Timestamp, Vote,
 };
 use trunkline_protocol::{Draft, Thread};
 use trunkline_repo::Repo;
@@ -102,7 +102,12 @@ impl<'a> Conversation<'a> {
 
     /// The events, the threads that no diff has shown, and the reader's own review.
     pub(super) fn rest(self) -> Markup {
-        let events = self.review.draft.events.iter().filter_map(|it| Some((it.number, event(it)?)));
+        let events = self
+            .review
+            .draft
+            .events
+            .iter()
+            .filter_map(|it| Some((it.number, event(it, self.review.draft.branch.as_ref())?)));
         let threads = self.threads.iter().map(|it| (it.id, self.thread(it, true)));
         let mut entries = Vec::from_iter(events.chain(threads));
         entries.sort_by_key(|(number, _)| *number);
@@ -121,7 +126,7 @@ impl<'a> Conversation<'a> {
                     .buttons {
                         button.primary name="action" value="approve" { "Approve " (self.review.version.number) }
                         button.removed name="action" value="block" { "Block" }
-                        button name="action" value="withdraw" { "Withdraw my vote" }
+                        @if self.review.rights.may_withdraw { button name="action" value="withdraw" { "Withdraw my vote" } }
                         button name="action" value="comment" { "Comment" }
                         output {}
                     }
@@ -238,7 +243,7 @@ fn time(time: Timestamp) -> Markup {
 }
 
 /// `None` for an event that another part of the page shows.
-fn event(event: &DraftEvent) -> Option<Markup> {
+fn event(event: &DraftEvent, branch: Option<&RefName>) -> Option<Markup> {
     let version = version_link(event.version);
     // The server does these things in the submitter's name, and the reason names anybody who did them.
     let without_actor = |what: &str, reason| {
@@ -251,7 +256,7 @@ fn event(event: &DraftEvent) -> Option<Markup> {
         DraftEventKind::Voted { vote: Vote::Block } => html! { "blocked " (version) },
         DraftEventKind::Voted { vote: Vote::Withdraw } => html! { "withdrew a vote" },
         DraftEventKind::Checked(result) => html! {
-            "reported that " (text::subject(&result.name)) (if result.passed { " passed" } else { " failed" }) " at " (result.at)
+            "reported that " (text::subject(&result.name)) (if result.passed { " passed" } else { " failed" }) " at " (text::revision(result.at, branch))
         },
         DraftEventKind::SubmitWaiting => {
             html! { "submitted " (version) ", to land when it is ready" }
@@ -269,7 +274,7 @@ fn event(event: &DraftEvent) -> Option<Markup> {
             return without_actor("The waiting submit ended", reason);
         }
         DraftEventKind::Landed { seq, override_reason, .. } => html! {
-            "landed " (version) " as " (layout::number(*seq))
+            "landed " (version) " as " (layout::number(*seq, branch))
             @if let Some(reason) = override_reason { ", overriding the policy: " (text::subject(reason)) }
         },
         DraftEventKind::ReviewRequested { reviewer } => {

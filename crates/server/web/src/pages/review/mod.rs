@@ -17,7 +17,7 @@ use maud::{Markup, html};
 use percent_encoding::percent_decode_str;
 use trunkline_http::ApiResult;
 use trunkline_model::{
-    Actor, DraftState, DraftVersion, Layer, RepoPath, Revision, Seq, VersionNumber,
+    Actor, ChangeId, DraftState, DraftVersion, Layer, RepoPath, Revision, Seq, VersionNumber,
 };
 use trunkline_protocol::{
     Draft, DraftQuery, DraftSummary, Error, ErrorCode, Freshness, Result, Role,
@@ -31,7 +31,7 @@ use crate::layout::{self, Section, pager};
 use crate::link::{Place, link, query, query_text, review_link};
 use crate::{Site, edits, markdown, text};
 
-/// How many of the drafts beneath a version are listed.
+/// How many of the drafts beneath a version are listed, and how many of those above are searched for a submit.
 const STACK_SHOWN_MAX: usize = 16;
 
 /// What all parts of the page show.
@@ -43,6 +43,8 @@ struct Review {
     /// Whether the reader may comment and vote. Only an open draft accepts either.
     may_write: bool,
     rights: Rights,
+    /// A draft above this one whose waiting submit will land this one too.
+    carrier: Option<DraftSummary>,
 }
 
 impl Review {
@@ -83,12 +85,15 @@ pub(crate) async fn review(
         repo.context().caller().grant.role >= Role::Land && draft.state == DraftState::Open;
     let budget = repo.context().budget.clone();
     budget.keep(budget.reserve(conversation::memory_bytes(&draft)).await?);
-    let rights = Rights::of_caller(&repo, &draft).await?;
-    let review = Review { draft, version, against, may_write, rights };
+    let above = drafts_on_top_of(&repo, &draft.id).await?;
+    let carrier = match draft.state == DraftState::Open && draft.waiting.is_none() {
+        true => submitted_above(&repo, above.clone()).await?,
+        false => None,
+    };
+    let rights = Rights::of_caller(&repo, &draft, carrier.as_ref()).await?;
+    let review = Review { draft, version, against, may_write, rights, carrier };
 
     let stack = versions_beneath(&repo, &review.version).await?;
-    let above = DraftQuery { on_top_of: Some(review.draft.id.clone()), ..DraftQuery::default() };
-    let above = repo.drafts().list_drafts(repo.context(), above).await?.drafts;
     let (is_one_file, after) = (!path.is_root(), query(&uri, "after"));
     let compare = async {
         // The file lists are kept for good, so reading them does not tell of expiry.
@@ -117,7 +122,13 @@ pub(crate) async fn review(
                 files::warn_of_hidden_lines(&mut edits);
                 let address = review_link(number);
                 let pager = pager(&address, &uri, next.as_ref().map(RepoPath::as_bytes));
-                let mut view = DiffView { uri: &uri, address, is_one_file, colours };
+                let mut view = DiffView {
+                    uri: &uri,
+                    address,
+                    is_one_file,
+                    colours,
+                    branch: review.draft.branch.as_ref(),
+                };
                 html! {
                     (view.summary(&edits, !is_one_file && after.is_empty() && next.is_none()))
                     (pager)
@@ -151,6 +162,26 @@ pub(crate) async fn review(
 
 fn parse_version(text: &str) -> Result<VersionNumber> {
     text.parse().map_err(|cause| Error::invalid(format!("{cause}")))
+}
+
+async fn drafts_on_top_of(repo: &Repo, id: &ChangeId) -> Result<Vec<DraftSummary>> {
+    let query = DraftQuery { on_top_of: Some(id.clone()), ..DraftQuery::default() };
+    Ok(repo.drafts().list_drafts(repo.context(), query).await?.drafts)
+}
+
+/// The nearest of these drafts, and of those above them, that has a waiting submit.
+async fn submitted_above(
+    repo: &Repo,
+    mut found: Vec<DraftSummary>,
+) -> Result<Option<DraftSummary>> {
+    for next in 0..STACK_SHOWN_MAX {
+        let Some(draft) = found.get(next).filter(|_| found.iter().all(|it| it.waiting.is_none()))
+        else {
+            break;
+        };
+        found.extend(drafts_on_top_of(repo, &draft.newest.draft).await?);
+    }
+    Ok(found.into_iter().find(|draft| draft.waiting.is_some()))
 }
 
 /// A version beneath the one that the page shows.
@@ -194,7 +225,7 @@ fn heading(review: &Review, stack: &[Parent]) -> Markup {
             span class={ "badge capital " (draft.state) } { (draft.state) }
             b { (text::subject(&draft.authors.join(", "))) }
             span { (day) " " (time) " UTC" }
-            span { "written on " @if let Some(branch) = &draft.branch { "the branch " b { (branch) } " " } (layout::number(version.base)) }
+            span { "written on " @if draft.branch.is_some() { "the branch " } (layout::number(version.base, draft.branch.as_ref())) }
             span { (text::count(version.change_count, "path")) }
             code title="The draft's id" { (text::name(draft.id.as_str().as_bytes())) }
         }
@@ -208,7 +239,7 @@ fn heading(review: &Review, stack: &[Parent]) -> Markup {
                         @if let Some((seq, landed)) = landed_as {
                             span.tag {
                                 @if landed.saved_as() != below.saved_as() { "replaced by " (landed.number) ", which " }
-                                "landed as " (seq)
+                                "landed as " (text::revision(*seq, draft.branch.as_ref()))
                             }
                         }
                     }

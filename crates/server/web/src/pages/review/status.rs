@@ -2,7 +2,7 @@
 
 use maud::{Markup, html};
 use trunkline_model::{CheckReport, DraftState, Vote};
-use trunkline_protocol::NeedKind;
+use trunkline_protocol::{DraftSummary, NeedKind};
 
 use super::{Review, actor, version_link};
 use crate::link::review_link;
@@ -11,6 +11,7 @@ use crate::{layout, text};
 
 pub(super) fn card(review: &Review) -> Markup {
     let (draft, newest) = (&review.draft, review.draft.newest());
+    let branch = draft.branch.as_ref();
     let on_older =
         |version| html! { @if version != newest.number { " on " (version_link(version)) } };
     html! {
@@ -34,7 +35,7 @@ pub(super) fn card(review: &Review) -> Markup {
                     @let holds = draft.result_holds(report);
                     li.check.good[holds && result.passed].bad[holds && !result.passed] {
                         "The check " b { (text::subject(&result.name)) }
-                        (if result.passed { " passed" } else { " failed" }) " at " (result.at)
+                        (if result.passed { " passed" } else { " failed" }) " at " (text::revision(result.at, branch))
                         ", reported by " (actor(reporter))
                         @if !holds { ". It does not count for " (newest.number) }
                         (details(result.link.as_deref()))
@@ -42,7 +43,7 @@ pub(super) fn card(review: &Review) -> Markup {
                 }
                 @for run in draft.running_checks.iter().flatten() {
                     li.running {
-                        "The check " b { (text::subject(&run.name)) } " is running at " (run.at)
+                        "The check " b { (text::subject(&run.name)) } " is running at " (text::revision(run.at, branch))
                         (details(run.link.as_deref()))
                     }
                 }
@@ -51,8 +52,15 @@ pub(super) fn card(review: &Review) -> Markup {
                 }
                 @for need in &draft.needs {
                     li.need {
-                        (text::name(need.message.as_bytes()))
-                        @if need.kind == NeedKind::Queue { a.details href="/queue" { "See the queue" } }
+                        @if need.kind == NeedKind::Queue {
+                            (layout::queue_message(&need.message)) a.details href="/queue" { "See the queue" }
+                        } @else {
+                            (text::name(need.message.as_bytes()))
+                        }
+                        @if need.kind == NeedKind::Rebase {
+                            ". To resolve a conflict, run " code { "trunkline draft take " (newest.number) }
+                            " and " code { "trunkline pull" } " in a working copy, and save again"
+                        }
                     }
                 }
                 @if let Some(ejection) = &draft.ejected {
@@ -82,9 +90,13 @@ fn verdict(review: &Review) -> Markup {
             "This is an old version. The newest is " (version_link(draft.newest().number)) ". "
         }
         @match (draft.state, draft.seq, &draft.waiting) {
-            (_, Some(seq), _) => { "Landed as " (layout::number(seq)) "." },
+            (_, Some(seq), _) => { "Landed as " (layout::number(seq, draft.branch.as_ref())) "." },
             (DraftState::Abandoned, ..) => "This draft was abandoned. Saving it again reopens it.",
             (DraftState::Expired, ..) => "This draft has expired. Saving it again reopens it.",
+            _ if let Some(upper @ DraftSummary { waiting: Some(waiting), .. }) = &review.carrier => {
+                (actor(waiting)) " has submitted " (version_link(upper.newest.number)) " on top of this draft. "
+                (if upper.needs == [NeedKind::Queue] { "They are in the queue together." } else { "They land together." })
+            },
             _ if draft.ejected.is_some() => "The queue has ejected this draft.",
             (_, _, Some(waiting)) if draft.queue.is_some() => { (actor(waiting)) " has submitted this draft, and it is in the queue." },
             (_, _, Some(waiting)) => { (actor(waiting)) " has submitted this draft. It lands as soon as it needs nothing more." },
@@ -99,23 +111,24 @@ fn buttons(review: &Review) -> Markup {
         .waiting
         .as_ref()
         .map(|_| "A rebase can cancel the waiting submit. Rebase this draft?");
-    let needs_rebase = draft.needs.iter().any(|need| need.kind == NeedKind::Rebase);
+    let has_need = |kind| draft.needs.iter().any(|need| need.kind == kind);
+    let (needs_rebase, is_carried) = (has_need(NeedKind::Rebase), review.carrier.is_some());
     html! {
         @if review.may_write {
             form.write.buttons data-key="status" {
-                @if draft.waiting.is_some() {
+                @if draft.waiting.is_some() || is_carried {
                     @if rights.may_cancel { button name="action" value="cancel" { "Cancel the submit" } }
                 } @else if !rights.may_submit {
                 } @else if draft.needs.is_empty() {
                     button.primary name="action" value="submit" { "Submit" }
-                } @else if !needs_rebase {
+                } @else if !needs_rebase && !has_need(NeedKind::Reopen) {
                     button name="action" value="wait" { "Submit when ready" }
                 }
-                @if rights.may_rebase {
+                @if rights.may_rebase && !is_carried {
                     button.primary[needs_rebase] name="action" value="rebase" data-confirm=[rebase_question] { "Rebase" }
                 }
                 a.button href="#your-review" { "Review" }
-                @if rights.may_abandon {
+                @if rights.may_abandon && !is_carried {
                     button.removed name="action" value="abandon" data-confirm="Abandon this draft?" { "Abandon" }
                 }
                 output {}
