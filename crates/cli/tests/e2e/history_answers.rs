@@ -144,6 +144,38 @@ fn a_range_leaves_out_a_merged_commit_that_was_tagged_after_the_import() {
     expect_ranges_as_in_git(&cluster, ["v1", "v2", "v3"]);
 }
 
+#[test]
+fn a_range_leaves_out_a_merged_commit_that_reached_the_trunk_after_the_import() {
+    let cluster = Cluster::small();
+    let history =
+        "git init -q -b main old; cd old; git config user.name Ada; git config user.email a@b
+        commit() { for name; do git commit -q --allow-empty -m $name; done; }
+        commit start; git switch -q --detach; commit a b c; topic=$(git rev-parse HEAD)
+        git switch -qc stable main; git merge -q --no-ff -m Merge $topic; git tag v1
+        trunkline import git . --ref main --branches stable --tags
+        git switch -q main; git merge -q --ff-only $topic^; commit d; git tag v2
+        trunkline import git . --ref main --branches stable --tags";
+    cluster.shell(history).ok();
+    expect_ranges_as_in_git(&cluster, ["v1", "v2"]);
+}
+
+#[test]
+fn a_range_that_depends_on_the_unrecorded_part_of_a_large_merge_is_refused() {
+    let cluster = Cluster::small();
+    let history = r"git init -q -b main old; cd old; git config user.name Ada; git config user.email a@b
+        git commit -q --allow-empty -m Start; git branch topic
+        { printf 'reset refs/heads/topic\nfrom main\n'
+          printf 'commit refs/heads/topic\ncommitter A <a@b> %s +0000\ndata 1\nx\n' $(seq 1100)
+        } | git fast-import --quiet
+        git merge -q --no-ff -m Merge topic; git tag v2; trunkline import git . --ref main --tags
+        git tag v1 topic~1098; trunkline import git . --ref main --tags";
+    cluster.shell(history).ok();
+    let refusal = cluster.run("log v2..v1");
+    assert!(refusal.code() == 1 && refusal.to_string().contains("start it at 1 "), "{refusal}");
+    assert_eq!(logged(&cluster, "", "1..v1"), ["x", "x"]);
+    assert_eq!(logged(&cluster, "", "v1..v2"), ["Merge"]);
+}
+
 fn expect_ranges_as_in_git<const N: usize>(cluster: &Cluster, tags: [&str; N]) {
     for range in tags.iter().flat_map(|start| tags.map(|end| format!("{start}..{end}"))) {
         let wanted =

@@ -75,9 +75,12 @@ impl Extensions {
     pub const POLICY_EDITS: u32 = 2;
     /// The reason that an administrator gave for overriding the policy.
     pub const POLICY_OVERRIDE: u32 = 3;
-    /// Of an imported merge: for each branch and tag, the newest commit that the merge brings in, unless
-    /// that is one of its parents. The other merged commits follow with short ids. Spaces separate the ids.
+    /// Of an imported merge: its further parents, and for each branch and tag the newest commit that it brings
+    /// in. The other merged commits follow with short ids. Spaces separate the ids. Older imports left out
+    /// the parents, or recorded nothing.
     pub const MERGED_COMMITS: u32 = 4;
+    /// That list ends after this many ids, because it must fit in a header.
+    pub const MERGED_COMMITS_MAX: usize = 1000;
     /// The length of those short ids.
     pub const SHORT_ID_DIGITS: usize = 16;
     /// Of a submit: the draft's other authors, one on each line. Only a replica sets this field.

@@ -11,9 +11,6 @@ use trunkline_model::Extensions;
 
 use super::repository::{GitId, Repository};
 
-/// The ids for one merge must fit in its changeset's header. The nearest commits are kept.
-const IDS_PER_MERGE_MAX: usize = 1000;
-
 /// For each commit in the first-parent history of a ref: how many such commits have it as their first
 /// parent, plus one if a ref names it.
 pub(super) struct FirstParentLinks(HashMap<GitId, u32>);
@@ -38,7 +35,7 @@ impl FirstParentLinks {
         Ok(FirstParentLinks(links))
     }
 
-    /// The value of `Extensions::MERGED_COMMITS` for each commit that needs one, except the first `landed`.
+    /// The value of `Extensions::MERGED_COMMITS` for each merge, except the first `landed`.
     pub(super) fn merged_commits(
         &self,
         repository: &Repository,
@@ -68,8 +65,9 @@ impl FirstParentLinks {
             let (entries, others): (Vec<_>, Vec<_>) =
                 merged.iter().partition(|it| inner_links.get(it) != self.0.get(it));
             let short = others.iter().map(|id| &id.0[..Extensions::SHORT_ID_DIGITS]);
-            let ids = entries.iter().map(|id| &*id.0).chain(short);
-            let ids = Vec::from_iter(ids.take(IDS_PER_MERGE_MAX));
+            let whole = parents.iter().skip(1).chain(entries);
+            let ids = whole.map(|id| &*id.0).chain(short);
+            let ids = Vec::from_iter(ids.take(Extensions::MERGED_COMMITS_MAX));
             found.extend((!ids.is_empty()).then(|| (commit.clone(), ids.join(" "))));
         }
         Ok(found)

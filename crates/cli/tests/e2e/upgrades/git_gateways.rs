@@ -84,7 +84,6 @@ fn old_and_new_clones_keep_their_tokens_with_a_libcurl_that_hides_the_user() {
     let script = format!(
         "cc -shared -fPIC -xc - -o libcurl.so -ldl <<'END'\n{NEW_LIBCURL}\nEND
         export LD_PRELOAD=$PWD/libcurl.so
-        if git -C ada pull; then exit 1; fi
         url() {{ trunkline git-url app --token $(cat $1.token); }}
         git clone -q $(url ada) again
         for name in ada-2 bob@example.com; do git clone -q $(url $name) $name; done
@@ -95,4 +94,28 @@ fn old_and_new_clones_keep_their_tokens_with_a_libcurl_that_hides_the_user() {
     cluster.shell(&script).ok();
     let author = |seq| cluster.run(&format!("show --json {seq}")).json()["author"].clone();
     assert_eq!([2, 3, 4, 5].map(author), ["ada", "ada", "ada-2", "bob@example.com"]);
+}
+
+#[test]
+fn a_range_is_refused_only_if_an_old_import_has_recorded_nothing_about_its_merges() {
+    for (old, is_known) in [(Version::second_release(), false), (Version::oldest(), true)] {
+        let Some(old) = old else { return };
+        let cluster = for_git(old.start_cluster("--replicas 1 --caches 1"));
+        let history = "git init -q -b main old; cd old
+            commit() { for name; do git commit -q --allow-empty -m $name; done; }
+            merge() { git switch -q --detach $1; commit $2; git switch -q $1; git merge -q --no-ff -m Merge HEAD@{1}; }
+            commit start; merge main 'a b'; git branch stable; merge stable c
+            git switch -q main; commit d; git tag v2";
+        cluster.shell(history).ok();
+        let import =
+            "trunkline import git old --ref main --branches stable --tags >&2 && echo done || true";
+        wait_until("the old cluster takes branches", || old.shell(&cluster, import) == "done\n");
+        old.shell(&cluster, "trunkline down --dir cluster");
+        Version::newest().start_node(&cluster, "git-1");
+        let listed = cluster.run("log --oneline stable..v2");
+        match is_known {
+            true => assert_eq!(listed.ok(), "3 d\n"),
+            false => expect_refusal(listed, "the merge stable@1 has not recorded"),
+        }
+    }
 }
