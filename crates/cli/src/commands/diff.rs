@@ -10,13 +10,16 @@ use trunkline_working_copy::{
 
 use super::status::edit_json;
 use crate::context::Context;
-use crate::error::Result;
+use crate::error::{CommandError, Result};
 use crate::render::add_named;
 use crate::working_copy::{CurrentWorkingCopy, NodeHost, path_text, print_patch, select};
 use crate::{flags, named_paths};
 
 /// Contents are fetched for this many files at a time, as the output is read.
 const BATCH_FILES: usize = 128;
+
+const PATHS_HINT: &str = "the arguments are paths; `trunkline diff` alone shows your edits, and \
+    `--from REV --to REV` compares revisions";
 
 /// Show uncommitted changes, or the changes between two revisions
 #[derive(clap::Args)]
@@ -61,7 +64,9 @@ pub fn run(context: &Context, args: Args) -> Result {
                 && !context.block_on(named_paths::exists(host.client()?, to, path))?
             {
                 named_paths::refuse_pattern(path)?;
-                context.ui.note(format_args!("warning: neither revision has {path:?}"));
+                return Err(
+                    CommandError::failed(format!("neither revision has {path:?}")).hint(PATHS_HINT)
+                );
             }
         }
         let contents = ContentStore::landed(&host);
@@ -70,7 +75,9 @@ pub fn run(context: &Context, args: Args) -> Result {
     } else {
         let current = CurrentWorkingCopy::here(context)?;
         let working_copy = current.open_to_read()?;
-        let selection = current.select_known(&working_copy, &args.paths)?;
+        let selection = current
+            .select_known(&working_copy, &args.paths)
+            .map_err(|error| error.hint(PATHS_HINT))?;
         let edits = if args.stack {
             working_copy.edits_since_base(&selection)?
         } else {

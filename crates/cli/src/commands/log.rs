@@ -86,10 +86,10 @@ pub fn run(context: &Context, args: Args) -> Result {
     let (client, base) = (host.client()?, working_copy.as_ref().map(|it| it.origin().base));
 
     let mut printer = Printer::new(context, &args)?;
-    let mut commits = TouchedCommits::new();
+    let (mut commits, mut changed_here) = (TouchedCommits::new(), Vec::new());
     if let Some(working_copy) = &working_copy {
         if starts_here {
-            commits = follow_local_commits(working_copy, &mut paths)?;
+            (commits, changed_here) = follow_local_commits(working_copy, &mut paths)?;
         }
         working_copy.unlock()?;
     }
@@ -119,14 +119,27 @@ pub fn run(context: &Context, args: Args) -> Result {
     printer.branch = context.branch_of(newest)?;
     let after = context.block_on(client.last_shared_commit(after, newest))?;
 
+    let mut histories = Vec::from_iter(paths.into_iter().map(|it| PathHistory::new(it, newest)));
+    for history in
+        histories.iter_mut().filter(|it| !it.path.is_root() && !changed_here.contains(&it.path))
+    {
+        if !context.block_on(history.fetch(client, after, printer.page_lands()))? {
+            let path = &history.path;
+            crate::named_paths::refuse_pattern(path)?;
+            let newest = NamedRevision::new(newest, printer.branch.as_ref()).text();
+            return Err(CommandError::failed(format!(
+                "no land up to {newest} has touched {path:?}"
+            ))
+            .hint("to list the history of a branch, a tag or a number, use `--at REV`"));
+        }
+    }
+
     context.ui.page();
-    let is_committed = !commits.is_empty();
     if let Some(working_copy) = &working_copy {
         for (index, names) in commits.into_iter().rev() {
             printer.print_commit(working_copy, index, &names.into())?;
         }
     }
-    let mut histories = Vec::from_iter(paths.into_iter().map(|it| PathHistory::new(it, newest)));
     // The history of a path must be read whole, since any author may have renamed the path.
     if let [history] = &mut histories[..]
         && history.path.is_root()
@@ -138,15 +151,7 @@ pub fn run(context: &Context, args: Args) -> Result {
     while printer.left > 0 {
         for history in histories.iter_mut().filter(|it| it.page.is_empty() && it.from > after) {
             context.ui.flush()?;
-            let has_lands = context.block_on(history.fetch(client, after, printer.page_lands()))?;
-            if !has_lands && history.is_first_page && !is_committed {
-                let path = &history.path;
-                if range.is_some() {
-                    crate::named_paths::refuse_pattern(path)?;
-                }
-                context.ui.note(format!("warning: no land up to {newest} has touched {path:?}"));
-            }
-            history.is_first_page = false;
+            context.block_on(history.fetch(client, after, printer.page_lands()))?;
         }
         let Some((land, names)) = take_newest(&mut histories) else { break };
         printer.print_land(host, &land, &names)?;
@@ -206,24 +211,26 @@ impl Range {
 type TouchedCommits = BTreeMap<usize, Vec<RepoPath>>;
 
 /// Finds the local commits that touched `paths`, and gives each path the name that it has in the base.
+/// Also gives those of these names that local work has touched.
 fn follow_local_commits(
     working_copy: &WorkingCopy<'_>,
     paths: &mut [RepoPath],
-) -> Result<TouchedCommits> {
+) -> Result<(TouchedCommits, Vec<RepoPath>)> {
     if paths == [RepoPath::root()] {
         let indexes = 0..working_copy.applied_commits().len();
-        return Ok(indexes.map(|index| (index, paths.to_vec())).collect());
+        return Ok((indexes.map(|index| (index, paths.to_vec())).collect(), Vec::new()));
     }
-    let mut commits = TouchedCommits::new();
+    let (mut commits, mut changed_here) = (TouchedCommits::new(), Vec::new());
     for path in paths {
         let history = working_copy.local_history(path)?;
+        changed_here.extend((!history.revisions.is_empty()).then(|| history.base_path.clone()));
         for LocalRevision { writer, path, source, .. } in history.revisions {
             let LocalWriter::Commit(index) = writer else { continue };
             commits.entry(index).or_default().extend(source.into_iter().chain([path]));
         }
         *path = history.base_path;
     }
-    Ok(commits)
+    Ok((commits, changed_here))
 }
 
 /// The lands that touched one path, fetched a page at a time.
@@ -236,19 +243,17 @@ struct PathHistory {
     page: VecDeque<(Summary, Vec<RepoPath>)>,
     /// Lands by other authors need not be fetched.
     authors: Option<Vec<String>>,
-    is_first_page: bool,
 }
 
 impl PathHistory {
     fn new(path: RepoPath, from: Seq) -> Self {
-        let is_first_page = !path.is_root();
-        PathHistory { path, from, page: VecDeque::new(), authors: None, is_first_page }
+        PathHistory { path, from, page: VecDeque::new(), authors: None }
     }
 
     /// A page ends at a rename, and the path then takes its old name. Tells whether any land up to
     /// `from` has touched the path, also before the range.
     async fn fetch(&mut self, client: &Client, after: Seq, limit: usize) -> Result<bool> {
-        let limit = (limit as u64).min(self.from.0 - after.0) as u32;
+        let limit = (limit as u64).min(self.from.0 - after.0).max(1) as u32;
         let request = LogRequest { from: self.from, path: self.path.clone(), limit };
         if self.path.is_root() {
             let lands = match self.fetch_by_authors(client, limit).await {

@@ -37,8 +37,13 @@ pub fn run(context: &Context, args: Args) -> Result {
         if args.change.is_some() { current.open_settled()? } else { current.open()? };
     match args.change {
         Some(Change::Add(Paths { paths })) => {
-            let unresolved = working_copy.widen(&select(&paths)?)?;
-            current.select_known(&working_copy, &paths)?;
+            let (selection, shown) = (select(&paths)?, current.path_writer()?);
+            let unresolved = working_copy.widen(&selection)?;
+            // Such a path has been added too, because the user may be about to create it.
+            for path in working_copy.unknown_paths(&selection)? {
+                let path = shown(&path);
+                context.ui.note(format_args!("warning: there is no file or folder {path}"));
+            }
             current.note_displaced(working_copy.just_displaced());
             if !unresolved.is_empty() {
                 return Err(conflicts(

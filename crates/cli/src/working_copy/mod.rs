@@ -322,19 +322,20 @@ impl<'a> CurrentWorkingCopy<'a> {
         Ok(())
     }
 
-    /// Like [`select`], but warns of paths that name nothing, as a mistyped one does.
+    /// Like [`select`], but refuses a path that names nothing, as a mistyped one or a revision does.
     pub fn select_known(
         &self,
         working_copy: &WorkingCopy<'_>,
         paths: &[PathBuf],
     ) -> Result<Selection> {
-        let (selection, shown) = (select(paths)?, self.path_writer()?);
-        for path in working_copy.unknown_paths(&selection)? {
-            self.context
-                .ui
-                .note(format_args!("warning: there is no file or folder {}", shown(&path)));
+        let selection = select(paths)?;
+        match working_copy.unknown_paths(&selection)?.first() {
+            None => Ok(selection),
+            Some(path) => {
+                let path = self.path_writer()?(path);
+                Err(CommandError::failed(format!("there is no file or folder {path}")))
+            }
         }
-        Ok(selection)
     }
 
     /// Writes paths as they would be typed in the current folder, and safe to show on a terminal.

@@ -185,6 +185,34 @@ fn expect_ranges_as_in_git<const N: usize>(cluster: &Cluster, tags: [&str; N]) {
 }
 
 #[test]
+fn a_revision_or_a_typo_in_place_of_a_path_fails_before_anything_is_shown_or_changed() {
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("a", "1\n")]);
+    let work = "trunkline branch create stable; trunkline checkout work; cd work
+        echo 1 > new; trunkline commit -m New; echo 2 > a";
+    cluster.shell(work).ok();
+    for command in [
+        "log stable",
+        "log new stable",
+        "log head..head stable",
+        "diff HEAD",
+        "diff --stack a HEAD",
+        "diff --from 1 a stable",
+        "status HEAD",
+        "revert a HEAD",
+        "resolve HEAD",
+        "track HEAD",
+        "prefetch stable",
+    ] {
+        let run = cluster.shell(&format!("cd work; trunkline {command} > ../shown"));
+        let name = command.rsplit(' ').next().unwrap();
+        assert!(run.code() == 1 && run.to_string().contains(name), "{command}: {run}");
+        assert_eq!(cluster.shell("cat shown work/a").ok(), "2\n", "{command}");
+    }
+    assert_eq!(cluster.shell("cd work; trunkline log --oneline new a | wc -l").ok(), "2\n");
+}
+
+#[test]
 fn blame_goes_on_before_a_version_that_was_too_large() {
     let cluster = Cluster::small();
     cluster.land("Start", &[("notes", "one\n")]);

@@ -27,8 +27,8 @@ fn a_range_refuses_a_pattern_and_names_a_path_that_it_cannot_find() {
         assert!(pattern.to_string().contains("looks like a pattern"), "{pattern}");
         for (path, is_named) in [("ap", true), ("'pages/[id].js'", false)] {
             let answer = cluster.shell(&format!("{command} {path}"));
-            let outcome = (answer.code(), answer.to_string().contains("warning"));
-            assert_eq!(outcome, (0, is_named), "{answer}");
+            let outcome = (answer.code(), answer.to_string().contains("\"ap\""));
+            assert_eq!(outcome, (is_named.into(), is_named), "{answer}");
         }
     }
 }

@@ -85,9 +85,10 @@ fn a_commit_is_made_and_looked_at_from_a_folder_below_the_root() {
     $ trunkline show abcx; trunkline revert typo; trunkline log typo
     Error: "abcx" is not a number, a local commit, a branch or a tag
     Hint: `trunkline log` lists the lands, and `trunkline status` the local commits
-    warning: there is no file or folder typo
-    Reverted 0 files.
-    warning: no land up to 1 has touched "src/typo"
+    Error: there is no file or folder typo
+    Error: no land up to 1 has touched "src/typo"
+    Hint: to list the history of a branch, a tag or a number, use `--at REV`
+    [exit 1]
     $ trunkline land; trunkline show | head -1
     Landed as 2.
     Land 2
