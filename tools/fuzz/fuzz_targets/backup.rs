@@ -20,12 +20,15 @@ async fn restore(store: BlobStore, index: Vec<u8>) {
     let Ok(backup) = Backup::open(store).await else { return };
     backup.verify(Default::default(), &|_| ()).await.unwrap();
     let mut history = Vec::new();
-    if backup.restore(&self::store(), None, u64::MAX, &mut history, &|_| ()).await.is_ok() {
+    if let Ok(restored) =
+        backup.restore(&self::store(), None, u64::MAX, &mut history, &|_| ()).await
+    {
         let read = read_history(&history[..]).unwrap().map(Result::unwrap);
         let events = backup.draft_event_count();
         // Events come after an item with their week, and an empty backup has an item that says so.
         let markers = u64::from(events > 0 || backup.seq().0 == 0);
-        assert_eq!(read.count() as u64, backup.seq().0 + events + markers);
+        let gaps = u64::from(restored.has_audit_gap);
+        assert_eq!(read.count() as u64, backup.seq().0 + events + markers + gaps);
     }
 }
 

@@ -31,6 +31,9 @@ use crate::{Backup, BackupError, OnProgress, ProgressCounter};
 /// How long an update asks for a content that an earlier one has found to be lost.
 const RETRY_LOST_FOR: Duration = Duration::from_secs(3);
 
+/// A stream of purges must not keep a run from ending. The purges that it misses wait for the next run.
+const WHOLE_ATTEMPTS_MAX: usize = 4;
+
 /// What the operator has said about the place of a backup.
 pub struct Destination<'a> {
     /// Where the backup is, for administrators. It goes into the log, so it must hold no secret.
@@ -72,12 +75,13 @@ impl Backup {
         destination: &Destination<'_>,
         on_progress: OnProgress<'_>,
     ) -> Result<Updated, BackupError> {
-        let mut updated = Updated::default();
+        let (mut updated, mut whole_attempts) = (Updated::default(), 0);
         loop {
             let outcome = self.update_once(client, destination, &mut updated, on_progress).await;
+            whole_attempts += usize::from(outcome.is_ok());
             let may_have_missed_purge = match &outcome {
                 Err(BackupError::Cluster(error)) => error.code == ErrorCode::Purged,
-                outcome => outcome.is_ok(),
+                outcome => outcome.is_ok() && whole_attempts < WHOLE_ATTEMPTS_MAX,
             };
             if !may_have_missed_purge
                 || client.log_position(None).await?.tombstone_count <= updated.tombstone_count

@@ -158,6 +158,22 @@ fn a_person_who_loses_a_name_cannot_go_on_under_it_or_choose_another() {
 }
 
 #[test]
+fn a_repeated_binding_still_waits_for_the_revocation_that_the_first_one_made() {
+    let Some((cluster, _provider)) = start_with_lifetime("12h") else { return };
+    sign_in(&cluster, "1", "ada").ok();
+    cluster.stop("cache-1", rustix::process::Signal::KILL);
+    let bind = format!("token bind king --subject 1 --url {}", cluster.node("replica-1").url);
+    for attempt in ["first", "second"] {
+        let script = format!("exec trunkline {bind} 2> {attempt}");
+        let _waiting = Running::start(cluster.command("bash").args(["-c", &script]));
+        wait_until("the command waits for the cache", || {
+            std::fs::read_to_string(cluster.path(attempt))
+                .is_ok_and(|it| it.contains("cache:cache-1"))
+        });
+    }
+}
+
+#[test]
 fn no_name_is_free_if_a_backup_lacks_the_bindings() {
     let Some((cluster, _provider)) = start_with_lifetime("12h") else { return };
     let policy = "[groups]\nleads = ['olga']";

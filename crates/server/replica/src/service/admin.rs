@@ -175,7 +175,8 @@ async fn bind_name(
     if taken.is_empty() {
         return Ok(AdminReply::Done);
     }
-    for name in taken {
+    // A repeated request revokes nothing, but must still wait for the nodes to confirm.
+    for (name, _) in taken.into_iter().filter(|(_, is_revoked)| !is_revoked) {
         revoke(replica, caller, name, None).await?;
     }
     list_uninformed(replica, context, replica.state.info().revocations_version).await

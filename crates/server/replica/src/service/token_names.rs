@@ -2,7 +2,7 @@
 //!
 //! A review compares names as they are. So a token must name its person directly, and exactly.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trunkline_policy::{Policies, simplified_name};
 use trunkline_protocol::{AuditEntry, AuditKind, Caller, Error, Grant, Identity, Result};
@@ -162,28 +162,28 @@ fn refuse_near_miss(
     )))
 }
 
-/// The names under which somebody may still be signed in, although this binding has taken the name
-/// from them. They are read from the audit stream, so that a repeated request finds them too.
+/// The names that this binding has taken from somebody who had signed in under them, each with whether it
+/// has been revoked since. They are read from the audit stream, so that a repeated request finds them too.
 pub(super) async fn names_taken_by_binding(
     replica: &Replica,
     context: &RequestContext,
     name: String,
     holder: Identity,
-) -> Result<BTreeSet<String>> {
+) -> Result<BTreeMap<String, bool>> {
     let find = move |_: &Replica, live: &LiveState| {
-        let (lower_case, mut taken) = (name.to_lowercase(), BTreeSet::new());
+        let (lower_case, mut taken) = (name.to_lowercase(), BTreeMap::new());
         for event in audit_events_after(live, 0) {
             let AuditEntry { by, kind, .. } = event.map_err(disk_error)?.entry;
             let is_taken = match kind {
                 AuditKind::SignedIn { identity, .. } if identity == holder => by != name,
                 AuditKind::SignedIn { .. } => by.to_lowercase() == lower_case,
                 AuditKind::NameRevoked { name } => {
-                    taken.remove(&name);
+                    taken.entry(name).and_modify(|is_revoked| *is_revoked = true);
                     false
                 }
                 _ => false,
             };
-            taken.extend(is_taken.then_some(by));
+            taken.extend(is_taken.then_some((by, false)));
         }
         Ok(taken)
     };
