@@ -409,24 +409,6 @@ pub struct Credential {
     pub restored_after: Option<EventNumber>,
 }
 
-impl DraftEvent {
-    /// Whether this is a vote or a result that a draft with these reviews and checks has dropped,
-    /// because its token was revoked. A passed result on a candidate may also have been replaced.
-    pub fn is_void(&self, reviews: &[Review], checks: &[CheckReport]) -> bool {
-        let is_own = |actor: &Actor| actor.name == self.actor.name;
-        match &self.kind {
-            DraftEventKind::Voted { .. } => !reviews.iter().any(|review| is_own(&review.actor)),
-            DraftEventKind::Checked(result @ CheckResult { at: Revision::Candidate(_), .. }) => {
-                result.passed && !checks.iter().any(|it| is_own(&it.actor) && it.result == *result)
-            }
-            DraftEventKind::Checked(result) => !checks.iter().any(|it| {
-                is_own(&it.actor) && it.result.name == result.name && it.version >= self.version
-            }),
-            _ => false,
-        }
-    }
-}
-
 /// What happened to a draft.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, ToSchema, Encode, Decode)]
 #[serde(tag = "kind", rename_all = "snake_case")]
