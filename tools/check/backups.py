@@ -22,8 +22,9 @@ class Archivist(Client):
         self.rng.choice(choices)()
 
     def back_up(self, **options):
-        # Between the upgrade of the replicas and its own, a job may be refused, but only with that advice.
-        may_be_refused = not self.rig.upgraded.is_set() and "codes" not in options
+        # Between the upgrade of the replicas and its own, an old job may be refused, but only with that advice.
+        is_old = not self.rig.program.samefile(self.rig.new_program)
+        may_be_refused = is_old and "codes" not in options
         codes = {"codes": (0, 1)} if may_be_refused else {}
         event, got = self.cli("backup", self.rig.tmp / "backup", **options, **codes)
         if may_be_refused and event["code"] == 1:
