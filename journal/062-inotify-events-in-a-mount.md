@@ -3,7 +3,7 @@
 ## What holds today
 
 After a mount has moved to a new base, one thread of the node cache replays each change as a system call on the mount. The FUSE server
-recognises that thread's requests and changes nothing, but the kernel raises the usual inotify events. `pull` waits up to 250 ms for the events.
+recognises that thread's requests and changes nothing, but the kernel raises the usual inotify events. `pull` waits up to 250 ms for the events. The files in a deleted folder [get events too](534-events-in-a-deleted-folder.md).
 
 ## The problem
 
@@ -30,7 +30,7 @@ opens the parent folder and calls `fstatfs` on it, and goes on only if this very
 ## What failed
 
 The first version lost the event for a deleted folder. It tried to enter the folder to replay the deletion of its files, and the kernel then
-cached that the folder was missing. Files in a deleted folder now get no events of their own.
+cached that the folder was missing.
 
 ## Limits
 

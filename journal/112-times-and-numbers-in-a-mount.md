@@ -1,6 +1,6 @@
 # 112. Times and inode numbers in a mount
 
-**What holds today.** A file of the base has the time at which the mount was made, or at which a pull last changed its content. Its inode number is a hash of its folder's number and its name.
+**What holds today.** A file of the base has the time at which the mount was made, or at which a pull last changed its content. [Page 531](531-times-in-a-mount.md) adds ctimes and folders, and [page 532](532-inode-numbers-in-a-mount.md) replaces the inode numbers below.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # 113. Finding the writes to memory maps in a mount
 
-**What holds today.** Each command in a mount calls `syncfs`, and then opens and closes the files for which the kernel has sent pages. It repeats that until no new file appears.
+**What holds today.** Each command in a mount calls `syncfs`, and then opens and closes the files for which the kernel has sent pages. It repeats that until no new file appears. [Page 530](530-held-pages-in-a-mount.md) says what happens to pages that cannot be saved.
 
 ## The problem
 

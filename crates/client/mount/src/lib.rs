@@ -21,7 +21,7 @@
 //! | `saved_base` | The base that a mount comes back with |
 //! | `bypass` | Build folders that go around FUSE |
 //! | `purged` | Taking purged files out of the kernel's cache |
-//! | `fuse` | The kernel's requests |
+//! | `fuse`, `file_io` | The kernel's requests |
 //! | `mapped_writes`, `maps`, `page_log`, `lost_writes` | Keeping what programs write through memory maps |
 //! | `watch_events`, `loopback` | System calls that this process makes on its own mounts |
 //! | `server` | Running an operation, and fetching what it lacks |
@@ -35,6 +35,7 @@ mod bypass;
 mod copies;
 mod covered;
 mod error;
+mod file_io;
 mod fuse;
 mod keyed_mutex;
 mod limits;

@@ -607,6 +607,15 @@ fn a_new_folder_inherits_the_set_group_id_bit() {
 }
 
 #[test]
+fn an_edit_beneath_a_set_group_id_folder_changes_no_group() {
+    let files = "mkdir -p a/b; touch a/b/file";
+    let Some(cluster) = needs::root().then(|| cold_mount(files)).flatten() else { return };
+    let script = "cd work; chgrp 1 a; chmod g+s a; echo >> a/b/file; ls a > /dev/null
+        mount -i -o remount .; stat -c %g a/b a/b/file";
+    assert_eq!(cluster.shell(script).ok(), "0\n0\n");
+}
+
+#[test]
 fn a_nameless_file_can_be_written_and_given_a_name() {
     let Some(cluster) = cold_mount("mkdir d; touch d/file") else { return };
     let make = || {

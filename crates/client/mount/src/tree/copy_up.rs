@@ -6,8 +6,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use fuser::INodeNo;
-use rustix::fs::{self, FileType};
+use rustix::fs::{self, AtFlags, FileType};
 use rustix::io::Errno;
+use rustix::process::getegid;
 use trunkline_model::{FileEntry, Mode, Selection, View};
 
 use super::attributes::{FOLDER_PERMISSIONS, permissions};
@@ -166,7 +167,9 @@ impl MergedTree {
     ) -> io::Result<()> {
         self.change_layer(path, add)?;
         self.unsynced.add(path.parent().unwrap_or(path));
-        // The path has been added, so the caller must go on. A newer time only costs a rebuild.
+        // The path has been added, so the caller must go on after an error. It may have inherited the
+        // group of a folder that has the set-group-id bit.
+        let _ = fs::chownat(&self.upper, path, None, Some(getegid()), AtFlags::SYMLINK_NOFOLLOW);
         let _ = self.show_times(path, times);
         Ok(())
     }
