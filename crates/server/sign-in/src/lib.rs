@@ -4,8 +4,8 @@
 //!   A command or a browser only carries the code, and never sees the provider's tokens.
 //! - A workload shows its platform's identity token, which a trust rule maps to a grant ([`Workloads`]).
 //!
-//! Both check signatures with keys that a background task keeps current (`issuer`). The crate knows
-//! nothing of the log: the replica binds names, checks revocations and signs Trunkline's own tokens.
+//! Both check signatures with keys that a background task keeps current (`issuer`).
+//! [`service`] then binds names in the log, checks revocations, renews sign-ins and signs Trunkline's own tokens.
 
 mod config;
 mod identity_token;
@@ -13,6 +13,7 @@ mod issuer;
 mod names;
 mod people;
 mod ring_signatures;
+pub mod service;
 mod workloads;
 
 use std::path::Path;
@@ -36,6 +37,7 @@ pub struct SignIn {
     pub people: Option<People>,
     /// The trust rules.
     pub workloads: Workloads,
+    turns: service::RenewalTurns,
 }
 
 impl SignIn {
@@ -46,6 +48,7 @@ impl SignIn {
         Ok(SignIn {
             people: people.map(|settings| People::new(settings, secret_file)).transpose()?,
             workloads: Workloads::new(config.trust_rules().map_err(Error::invalid)?)?,
+            turns: Default::default(),
         })
     }
 

@@ -224,7 +224,7 @@ impl Host for Replica {
     }
 
     async fn confirm_submitter(&self, submitter: &Caller) -> Result<()> {
-        super::renewals::confirm_submitter(self, submitter).await
+        trunkline_sign_in::service::confirm_submitter(&self.sign_in_host(), submitter).await
     }
 
     async fn land_drafts(

@@ -24,12 +24,9 @@ mod member_urls;
 mod objects;
 mod own_store;
 mod pacing;
-mod provider_relay;
 mod purges;
 mod quota;
 mod releases;
-mod renewal_turns;
-mod renewals;
 mod returned_chunks;
 mod sign_in;
 mod staged_blobs;
@@ -160,7 +157,6 @@ pub struct ReplicaInner {
     used_chunks: returned_chunks::UsedChunks,
     extra_erasures: erasing::ExtraErasures,
     paused_searches: lost_contents::PausedSearches,
-    renewal_turns: renewal_turns::RenewalTurns,
     /// Limits how many upload entries this replica can have proposed and not yet applied.
     upload_entries: Semaphore,
     check_queues: check_batches::CheckQueues,
@@ -222,11 +218,7 @@ impl Replica {
         tasks.spawn(returned_chunks::keep_watching(replica.clone()));
         tasks.spawn(erasing::keep_erasing(replica.clone()));
         tasks.spawn(stored_revocations::keep_current(replica.clone()));
-        let signer = replica.clone();
-        tasks.spawn(async move {
-            let recording = sign_in::record_settings(signer.clone());
-            tokio::join!(recording, signer.sign_in.keep_current());
-        });
+        tasks.spawn(sign_in::keep_current(replica.clone()));
         (replica, tasks)
     }
 
@@ -254,7 +246,6 @@ impl Replica {
         Replica(Arc::new(ReplicaInner {
             name,
             failing_puts: FailingPuts::default(),
-            renewal_turns: Default::default(),
             git_gateways,
             member_urls,
             limits,
@@ -668,7 +659,7 @@ impl AdminService for Replica {
     }
 
     async fn sign_in(&self, request: SignInRequest) -> Result<SignInReply> {
-        self.on_one_state(sign_in::step(self, request)).await
+        self.on_one_state(trunkline_sign_in::service::step(&self.sign_in_host(), request)).await
     }
 
     async fn confirm_revocations(

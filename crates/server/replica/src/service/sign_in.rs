@@ -1,219 +1,103 @@
-//! Gives tokens to people who sign in, and to workloads that show an identity token.
+//! The replica as the host of sign-ins.
 
-use std::time::Duration;
+use std::sync::Arc;
 
+use async_trait::async_trait;
+use bytes::Bytes;
 use trunkline_admission::Budget;
-use trunkline_auth::{TokenTerms, claimed_caller};
-use trunkline_policy::simplified_name;
-use trunkline_protocol::{
-    AuditEntry, AuditKind, Caller, Error, Grant, Identity, Result, Session, SignInReply,
-    SignInRequest, new_retry_id,
-};
+use trunkline_auth::SigningKey;
+use trunkline_consensus::Consensus;
+use trunkline_model::Actor;
+use trunkline_policy::Policies;
+use trunkline_protocol::{Result, Revocations};
 use trunkline_repo::ReadService;
-use trunkline_sign_in::{ClaimedName, People, Person, Renewal, check_name, is_look_alike};
-use trunkline_state::{
-    Command, NameHistory, Refusal, SignInRecord, account_id, is_name_free, name_last_given,
-    name_of_person, needs_binding,
-};
+use trunkline_sign_in::SignIn;
+use trunkline_sign_in::service::{self, Host, Work};
+use trunkline_state::Refusal;
 
-use super::admin::check_subject;
-use super::{Replica, admin, disk_error, renewal_turns, renewals, token_list};
-use crate::state::{LiveState, refusal_error};
-
-const RETRY_PAUSE: Duration = Duration::from_millis(200);
-
-const IS_HELD: &str = "belongs to another person or to a token";
-
-pub(super) async fn step(replica: &Replica, request: SignInRequest) -> Result<SignInReply> {
-    let session = match (request, &replica.sign_in.people) {
-        (SignInRequest::Exchange(token), _) => exchange(replica, &token).await?,
-        (_, None) => return Ok(SignInReply::NotOffered),
-        (SignInRequest::Begin { redirect_uri, wants_renewal }, Some(people)) => {
-            return people.begin(redirect_uri, wants_renewal).await;
-        }
-        (SignInRequest::Finish { pending, query }, Some(people)) => {
-            // A code works only once, so a replica without a majority must leave it to another.
-            replica.confirm().await?;
-            Box::pin(finish(replica, people, &pending, &query)).await?
-        }
-        (SignInRequest::Renew(renewal), Some(people)) => {
-            Box::pin(renew(replica, people, people.unseal(&renewal)?)).await?
-        }
-        (SignInRequest::End(renewal), Some(people)) => {
-            let renewal = renewals::updated(replica, people, people.unseal(&renewal)?).await?;
-            return people.end(renewal).await.map(|()| SignInReply::Ended);
-        }
-    };
-    Ok(SignInReply::Session(session))
-}
+use super::{Replica, admin, disk_error, token_list};
 use crate::feature_level::BASE_LEVEL;
+use crate::state::refusal_error;
 
-/// Records in the log the names of this replica's trust rules, which outlast the settings.
-pub(super) async fn record_settings(replica: Replica) {
-    // The raise to this level fills in the rows that are read below.
-    replica.state.reach(|info| info.feature_level >= BASE_LEVEL).await;
-    if let Some(people) = &replica.sign_in.people {
-        while renewals::record_earlier_sign_ins(&replica, people).await.is_err() {
-            tokio::time::sleep(RETRY_PAUSE).await;
+/// Runs for as long as it is polled.
+pub(super) async fn keep_current(replica: Replica) {
+    let recording = async {
+        // The raise to this level fills in the rows that the recording reads.
+        replica.state.reach(|info| info.feature_level >= BASE_LEVEL).await;
+        service::record_settings(&replica.sign_in_host()).await
+    };
+    tokio::join!(recording, replica.sign_in.keep_current());
+}
+
+impl Replica {
+    pub(super) fn sign_in_host(&self) -> Arc<dyn Host> {
+        Arc::new(self.clone())
+    }
+
+    /// Begins no more renewals of sign-ins, and waits until the running ones are in the log.
+    pub async fn finish_renewals(&self) {
+        self.sign_in.finish_renewals().await
+    }
+}
+
+#[async_trait]
+impl Host for Replica {
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    fn sign_in(&self) -> &SignIn {
+        &self.sign_in
+    }
+
+    fn log(&self) -> &Consensus {
+        &self.log
+    }
+
+    fn key(&self) -> &SigningKey {
+        &self.key
+    }
+
+    fn next_serial(&self) -> u64 {
+        admin::next_serial(self)
+    }
+
+    fn known_revocations(&self) -> Result<Arc<Revocations>> {
+        ReadService::known_revocations(self)
+    }
+
+    fn policies(&self) -> Arc<Policies> {
+        self.state.policies().1
+    }
+
+    fn check_subject(&self, subject: &str) -> Result<()> {
+        admin::check_subject(subject)
+    }
+
+    async fn token_actors(&self) -> Result<Vec<Actor>> {
+        let tokens = self
+            .compute(&Budget::unlimited(), |replica, live| token_list::actors(replica, live))
+            .await?;
+        Ok(tokens.into_iter().map(|token| token.actor).collect())
+    }
+
+    async fn run(&self, work: Work) -> Result<()> {
+        self.state.read(|live| work(live)).await.map_err(disk_error)
+    }
+
+    async fn confirm(&self) -> Result<()> {
+        Replica::confirm(self).await
+    }
+
+    async fn propose(&self, entry: Bytes) -> Result<()> {
+        Replica::propose(self, entry).await.map(drop)
+    }
+
+    async fn propose_name(&self, entry: Bytes) -> Result<bool> {
+        match self.propose_slow(entry, Default::default()).await? {
+            Ok(_) => Ok(true),
+            Err(Refusal::NameHeld) => Ok(false),
+            Err(refusal) => Err(refusal_error(refusal)),
         }
     }
-    let grants = replica.sign_in.workloads.grants();
-    for name in Vec::from_iter(grants.map(|grant| grant.name.clone())) {
-        while record_workload_name(&replica, name.clone()).await.is_err() {
-            tokio::time::sleep(RETRY_PAUSE).await;
-        }
-    }
-}
-
-async fn record_workload_name(replica: &Replica, name: String) -> Result<()> {
-    let command = Command::RecordWorkloadName(name.clone()).encode();
-    let history = replica.state.read(move |live| NameHistory::read(live, &name)).await;
-    if history.map_err(disk_error)?.is_none() {
-        replica.propose(command).await?;
-    }
-    Ok(())
-}
-
-/// Needs neither the log nor a majority, so a burst of jobs cannot delay lands.
-async fn exchange(replica: &Replica, token: &str) -> Result<Session> {
-    let (rule, subject) = replica.sign_in.workloads.rule_for(token).await?;
-    let terms = new_terms(replica, rule.grant.clone(), rule.lifetime_s).await?;
-    Ok(sign(replica, TokenTerms { is_offline: rule.is_offline, ..terms }, subject))
-}
-
-async fn finish(replica: &Replica, people: &People, pending: &str, query: &str) -> Result<Session> {
-    let Person { subject, name, refresh_token } = people.finish(pending, query).await?;
-    let identity = Identity { issuer: people.issuer_url().to_owned(), subject: subject.clone() };
-    let (person, account) = (identity.clone(), account_id(&identity));
-    if replica.state.read(move |live| needs_binding(live, account)).await.map_err(disk_error)? {
-        return Err(Error::forbidden(format!(
-            "this cluster was restored without all its names; an administrator must give you a name \
-             with `trunkline token bind`, and needs your subject, which is {subject:?}"
-        )));
-    }
-    let given = replica.state.read(move |live| name_last_given(live, &person)).await;
-    let name = match given.map_err(disk_error)? {
-        // The log refuses a name that has gone to somebody else.
-        Some(given) => given,
-        None => first_name(replica, name?, &subject).await?,
-    };
-    let mut session =
-        sign(replica, terms_of_person(replica, people, &name).await?, subject.clone());
-    let kind = AuditKind::SignedIn { identity, serial: session.serial };
-    let entry = AuditEntry { time: trunkline_auth::now(), by: name.clone(), kind }.into();
-    let first_token = session.token.clone();
-    session.renewal = refresh_token.map(|refresh_token| {
-        people.seal(&Renewal { first_token, subject: subject.clone(), refresh_token, count: 0 })
-    });
-    let record = SignInRecord {
-        name: name.clone(),
-        serial: session.serial,
-        time: trunkline_auth::now(),
-        expires: session.expires,
-        renewal: session.renewal.clone(),
-    };
-    let command = Command::RecordSignIn(Box::new(record)).encode();
-    let command = Command::Audited { entry, command, retry_id: None }.encode();
-    match replica.propose_slow(command, Default::default()).await? {
-        Ok(_) => {}
-        Err(Refusal::NameHeld) => return Err(refused_name(&name, IS_HELD, &subject)),
-        Err(refusal) => return Err(refusal_error(refusal)),
-    }
-    Ok(session)
-}
-
-async fn renew(replica: &Replica, people: &People, renewal: Renewal) -> Result<Session> {
-    let (first, subject) = (claimed_caller(&renewal.first_token)?, renewal.subject.clone());
-    let identity = Identity { issuer: people.issuer_url().to_owned(), subject: subject.clone() };
-    replica.confirm().await?;
-    if replica.known_revocations()?.voids_caller(&first)
-        || bound_name(replica, identity).await?.as_ref() != Some(&first.grant.name)
-    {
-        return Err(Error::unauthenticated("this sign-in has been revoked; sign in again"));
-    }
-    let terms = terms_of_person(replica, people, &first.grant.name).await?;
-    let terms = TokenTerms { serial: first.serial, random_serial: first.random_serial, ..terms };
-    // The provider may use up the refresh token, so nothing that can fail comes after this.
-    let (renewal, expires) = renewal_turns::renew(replica, people, renewal).await?;
-    // The token counts from the provider's answer, however long that took.
-    Ok(Session {
-        renewal: Some(renewal),
-        ..sign(replica, TokenTerms { expires, ..terms }, subject)
-    })
-}
-
-async fn terms_of_person(replica: &Replica, people: &People, name: &str) -> Result<TokenTerms> {
-    let (role, lifetime_s) = people.role_and_lifetime_s();
-    let grant = Grant { name: name.to_owned(), role, paths: Vec::new(), acts_for: None };
-    new_terms(replica, grant, lifetime_s).await
-}
-
-async fn new_terms(replica: &Replica, grant: Grant, lifetime_s: u64) -> Result<TokenTerms> {
-    // A replica that has no news of revocations signs nobody in.
-    replica.known_revocations()?;
-    let (serials, random) = (Caller::RANDOM_SERIALS, u128::from_le_bytes(new_retry_id().0) as u64);
-    Ok(TokenTerms {
-        random_serial: Some(serials.start + random % (serials.end - serials.start)),
-        ..TokenTerms::new(grant, admin::next_serial(replica), lifetime_s)
-    })
-}
-
-fn sign(replica: &Replica, terms: TokenTerms, subject: String) -> Session {
-    let (name, expires) = (terms.grant.name.clone(), terms.expires);
-    let serial = terms.random_serial.unwrap_or(terms.serial);
-    Session { token: replica.key.sign_terms(terms), name, serial, expires, subject, renewal: None }
-}
-
-async fn bound_name(replica: &Replica, identity: Identity) -> Result<Option<String>> {
-    replica.state.read(move |live| name_of_person(live, &identity)).await.map_err(disk_error)
-}
-
-/// The name for a first sign-in, unless only an administrator may give it out.
-async fn first_name(replica: &Replica, claimed: ClaimedName, subject: &str) -> Result<String> {
-    let ClaimedName { text: name, is_verified } = claimed;
-    let refused = |problem| refused_name(&name, problem, subject);
-    check_subject(subject)?;
-    check_name(&name).map_err(refused)?;
-    if is_look_alike(&name) {
-        return Err(refused("has letters that readers could take for others"));
-    }
-    let (wanted, spelling) = (simplified_name(&name), name.clone());
-    let find_problem = move |replica: &Replica, live: &LiveState| {
-        let is_wanted = |name: &str| simplified_name(name) == wanted;
-        let tokens = token_list::actors(replica, live)?.into_iter().map(|token| token.actor);
-        let workloads = replica.sign_in.workloads.grants().map(|grant| grant.actor(None));
-        let actors = Vec::from_iter(tokens.chain(workloads));
-        // The log may have no row for a new trust rule, and has none for a token from `init`, `up` or release 0.1.0.
-        let revocations = replica.known_revocations()?;
-        let mut held = (actors.iter().map(|actor| actor.name.as_str()))
-            .chain(revocations.0.keys().map(String::as_str))
-            .chain(["admin", "web"]);
-        let is_free = is_name_free(live, &wanted).map_err(disk_error)?;
-        if !is_free || wanted.starts_with("admin-") || held.any(is_wanted) {
-            return Ok(Some(IS_HELD));
-        }
-        // These names have rights before anybody holds them.
-        let (_, policies) = replica.state.policies();
-        let reserved = (policies.token_names().map(|(_, name)| name))
-            .chain(actors.iter().filter_map(|actor| actor.acts_for.as_deref()));
-        let spellings = Vec::from_iter(reserved.filter(|name| is_wanted(name)));
-        Ok(if !is_verified && !spellings.is_empty() {
-            Some("is reserved, because a policy lists it or an agent acts for it")
-        } else {
-            // Reviews compare names exactly, so this person would not be the one who is meant.
-            let differs = spellings.iter().any(|listed| *listed != spelling);
-            differs.then_some("is spelt in another letter case by a policy or an agent's token")
-        })
-    };
-    match replica.compute(&Budget::unlimited(), find_problem).await? {
-        Some(problem) => Err(refused(problem)),
-        None => Ok(name),
-    }
-}
-
-fn refused_name(name: &str, problem: &str, subject: &str) -> Error {
-    Error::forbidden(format!(
-        "the name {name:?} {problem}; an administrator can give you a name with \
-         `trunkline token bind`, and needs your subject, which is {subject:?}"
-    ))
 }

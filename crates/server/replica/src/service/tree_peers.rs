@@ -8,7 +8,7 @@ use futures::TryFutureExt;
 use trunkline_consensus::Consensus;
 use trunkline_derived::TreePeers;
 
-use super::{Replica, provider_relay, renewal_turns};
+use super::Replica;
 
 /// The other members of the log.
 pub(super) struct OtherReplicas {
@@ -39,11 +39,9 @@ pub(super) fn start_answering(replica: &Replica) {
         let replica = weak.upgrade().map(Replica);
         async move {
             let replica = replica.ok_or("the replica has stopped")?;
-            if let Some(sealed) = question.strip_prefix(renewal_turns::QUESTION_PREFIX) {
-                return Ok(renewal_turns::answer(&replica, sealed).await);
-            }
-            if let Some(sealed) = question.strip_prefix(provider_relay::QUESTION_PREFIX) {
-                return Ok(provider_relay::answer(&replica, sealed).await);
+            let host = replica.sign_in_host();
+            if let Some(answer) = trunkline_sign_in::service::answer(&host, &question).await {
+                return Ok(answer);
             }
             // Until then, its trees could be of lands that were given up.
             replica.check_ready().map_err(|error| error.message)?;

@@ -11,11 +11,11 @@ use futures::stream::FuturesUnordered;
 use tokio::time::timeout;
 use trunkline_model::codec;
 use trunkline_protocol::{Error, Result};
-use trunkline_sign_in::{People, Renewal};
 
-use super::Replica;
+use super::host::Replica;
 use super::renewal_turns::take_local_turn;
 use super::renewals::provider;
+use crate::{People, Renewal};
 
 /// A renewal follows. Without one, the question is only whether the replica reaches the provider.
 pub(super) const QUESTION_PREFIX: &[u8] = b"relay:";
@@ -47,8 +47,8 @@ pub(super) async fn refresh(
 
 /// The address of the first other replica that reaches the provider.
 async fn find_relay(replica: &Replica) -> Option<String> {
-    let others = replica.log.members().into_iter().map(|status| status.member);
-    let others = others.filter(|member| member.name != replica.name);
+    let others = replica.log().members().into_iter().map(|status| status.member);
+    let others = others.filter(|member| member.name != replica.name());
     let mut probes = FuturesUnordered::from_iter(others.map(|member| async move {
         ask(replica, &member.address, "", PROBE_WAIT).await.map(|_| member.address)
     }));
@@ -61,7 +61,7 @@ async fn find_relay(replica: &Replica) -> Option<String> {
 
 async fn ask(replica: &Replica, address: &str, sealed: &str, wait: Duration) -> Result<String> {
     let question = [QUESTION_PREFIX, sealed.as_bytes()].concat();
-    let answer = timeout(wait, replica.log.ask(address, question.into())).await.ok();
+    let answer = timeout(wait, replica.log().ask(address, question.into())).await.ok();
     let silent = || Error::unavailable("no replica has reached the identity provider; try again");
     answer.and_then(|answer| codec::decode(&answer.ok()?).ok()).ok_or_else(silent)?
 }

@@ -14,10 +14,10 @@ use tokio::time::{Instant, sleep};
 use trunkline_consensus::Role;
 use trunkline_model::codec;
 use trunkline_protocol::{Error, Result};
-use trunkline_sign_in::{People, Renewal};
 
-use super::Replica;
+use super::host::Replica;
 use super::renewals::{Renewed, provider, renew_here};
+use crate::{People, Renewal, SignIn};
 
 /// Tells a renewal from the other questions between replicas.
 pub(super) const QUESTION_PREFIX: &[u8] = b"renew:";
@@ -27,7 +27,7 @@ const LEADER_WAIT: Duration = Duration::from_secs(30);
 const REFUSAL_MEMORY: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
-pub(super) struct RenewalTurns {
+pub(crate) struct RenewalTurns {
     by_name: parking_lot::Mutex<HashMap<String, Arc<Mutex<()>>>>,
     is_stopping: AtomicBool,
     /// When the provider has refused each of these refresh tokens.
@@ -56,11 +56,11 @@ impl RenewalTurns {
     }
 }
 
-impl Replica {
+impl SignIn {
     /// Begins no more renewals of sign-ins, and waits until the running ones are in the log.
     pub async fn finish_renewals(&self) {
-        self.renewal_turns.is_stopping.store(true, Ordering::SeqCst);
-        let locks = Vec::from_iter(self.renewal_turns.by_name.lock().values().cloned());
+        self.turns.is_stopping.store(true, Ordering::SeqCst);
+        let locks = Vec::from_iter(self.turns.by_name.lock().values().cloned());
         for lock in locks {
             drop(lock.lock().await);
         }
@@ -68,8 +68,8 @@ impl Replica {
 }
 
 pub(super) async fn take_local_turn(replica: &Replica, name: &str) -> Result<Turn> {
-    let turn = replica.renewal_turns.lock_of(name).lock_owned().await;
-    match replica.renewal_turns.is_stopping.load(Ordering::SeqCst) {
+    let turn = replica.sign_in().turns.lock_of(name).lock_owned().await;
+    match replica.sign_in().turns.is_stopping.load(Ordering::SeqCst) {
         true => Err(leader_is_changing()),
         false => Ok(turn),
     }
@@ -79,7 +79,7 @@ pub(super) async fn take_local_turn(replica: &Replica, name: &str) -> Result<Tur
 pub(super) async fn take_turn(replica: &Replica, name: &str) -> Result<Arc<Turn>> {
     let turn = take_local_turn(replica, name).await?;
     replica.confirm().await?;
-    if replica.log.status().borrow().role != Role::Leader {
+    if replica.log().status().borrow().role != Role::Leader {
         return Err(leader_is_changing());
     }
     Ok(Arc::new(turn))
@@ -91,9 +91,9 @@ fn leader_is_changing() -> Error {
 
 /// Renews a caller's sign-in, through the leader if the leader may be renewing it too.
 pub(super) async fn renew(replica: &Replica, people: &People, renewal: Renewal) -> Result<Renewed> {
-    let mut status = replica.log.status();
+    let mut status = replica.log().status();
     let leader = status.borrow().leader.clone();
-    let Some(leader) = leader.filter(|it| it.name != replica.name) else {
+    let Some(leader) = leader.filter(|it| it.name != replica.name()) else {
         return renew_here(replica, renewal).await;
     };
     let question = [QUESTION_PREFIX, people.seal(&renewal).as_bytes()].concat();
@@ -105,7 +105,7 @@ pub(super) async fn renew(replica: &Replica, people: &People, renewal: Renewal) 
     };
     let answer = tokio::select! {
         biased;
-        answer = replica.log.ask(&leader.address, question.into()) => answer.ok(),
+        answer = replica.log().ask(&leader.address, question.into()) => answer.ok(),
         _ = replaced => None,
         () = sleep(LEADER_WAIT) => None,
     };

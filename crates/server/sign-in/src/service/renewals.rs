@@ -10,12 +10,11 @@ use tokio::time::timeout;
 use trunkline_auth::{claimed_caller, now};
 use trunkline_model::Timestamp;
 use trunkline_protocol::{Caller, Error, ErrorCode, Result};
-use trunkline_repo::ReadService;
-use trunkline_sign_in::{People, Renewal};
 use trunkline_state::{Command, NameHistory, SignInRecord, sign_ins_of};
 
+use super::host::Replica;
 use super::renewal_turns::{Turn, take_turn};
-use super::{Replica, disk_error};
+use crate::{People, Renewal};
 
 /// Nobody has this name. Its record stands for all sign-ins from before the log kept any.
 const EARLIER_SIGN_INS: &str = "";
@@ -26,7 +25,7 @@ const ANSWER_WAIT: Duration = Duration::from_secs(2);
 pub(super) type Renewed = (String, Timestamp);
 
 async fn records_of(replica: &Replica, name: String) -> Result<Vec<SignInRecord>> {
-    replica.state.read(move |live| sign_ins_of(live, &name)).await.map_err(disk_error)
+    replica.read(move |live| sign_ins_of(live, &name)).await
 }
 
 /// Gives a caller's renewal the newest refresh token of its sign-in, if the caller has missed at most one
@@ -54,7 +53,7 @@ pub(super) async fn renew_here(replica: &Replica, own: Renewal) -> Result<Renewe
 
 pub(super) fn provider(replica: &Replica) -> Result<&People> {
     replica
-        .sign_in
+        .sign_in()
         .people
         .as_ref()
         .ok_or_else(|| Error::unavailable("the leader has no identity provider yet; try again"))
@@ -68,7 +67,7 @@ async fn refresh(replica: &Replica, renewal: Renewal, turn: Arc<Turn>) -> Result
         let (_turn, people) = (turn, provider(&replica)?);
         let next = super::provider_relay::refresh(&replica, people, &renewal).await;
         if next.as_ref().is_err_and(|error| error.code == ErrorCode::Unauthenticated) {
-            replica.renewal_turns.note_refusal(&renewal);
+            replica.sign_in().turns.note_refusal(&renewal);
         }
         let next = people.seal(&next?);
         let (serial, name) = (first.own_serial(), first.grant.name);
@@ -105,7 +104,7 @@ pub(super) async fn record_earlier_sign_ins(replica: &Replica, people: &People) 
 }
 
 /// Fails if a waiting submit has outlasted its person's token, unless the provider still vouches for them.
-pub(super) async fn confirm_submitter(replica: &Replica, submitter: &Caller) -> Result<()> {
+pub async fn confirm_submitter(replica: &Replica, submitter: &Caller) -> Result<()> {
     let token_left_s = token_expiry(submitter).map(|expiry| expiry.0 - now().0);
     let has_token =
         token_left_s.is_some_and(|left_s| (0..Caller::WAITING_SUBMIT_GRACE_S).contains(&left_s));
@@ -114,13 +113,13 @@ pub(super) async fn confirm_submitter(replica: &Replica, submitter: &Caller) -> 
     }
     replica.confirm().await?;
     let name = submitter.grant.name.clone();
-    let history = replica.state.read(move |live| NameHistory::read(live, &name)).await;
+    let history = replica.read(move |live| NameHistory::read(live, &name)).await;
     // A workload has no account that a provider could remove.
-    if history.map_err(disk_error)?.is_none_or(|history| history.accounts().is_empty()) {
+    if history?.is_none_or(|history| history.accounts().is_empty()) {
         return Ok(());
     }
     let name = &submitter.grant.name;
-    if let Some(people) = &replica.sign_in.people {
+    if let Some(people) = &replica.sign_in().people {
         let too_slow = |_| Error::unavailable("the identity provider has not answered yet");
         if timeout(ANSWER_WAIT, is_vouched_for(replica, people, name)).await.map_err(too_slow)?? {
             return Ok(());
@@ -174,7 +173,7 @@ async fn is_vouched_for(replica: &Replica, people: &People, name: &str) -> Resul
     for renewal in records.into_iter().filter_map(|it| people.unseal::<Renewal>(&it.renewal?).ok())
     {
         if replica.known_revocations()?.voids_caller(&claimed_caller(&renewal.first_token)?)
-            || replica.renewal_turns.was_refused(&renewal)
+            || replica.sign_in().turns.was_refused(&renewal)
         {
             continue;
         }
