@@ -9,6 +9,7 @@
   these two lists comes after a CBOR value. New fields go into that CBOR value.
 - Both sides of a connection state a range of versions, and talk if the ranges overlap.
 - The leader raises the cluster's feature level once every member supports a higher one.
+- Upgrades in any order have ended. [Decision 500](500-one-order-of-upgrade.md) gives the one order.
 - CONTRIBUTING.md has the rules for changing a format. `docs/guides/upgrades.md` is for operators.
 
 ## The problem

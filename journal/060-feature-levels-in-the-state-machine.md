@@ -8,7 +8,7 @@
 - An entry that needs more than the cluster's level is refused unread, with a retryable error.
 - A running replica that meets a level above its own leaves the cluster, stays out, and asks to be upgraded in its status. A
   replica whose stored state is already at such a level exits at its start, with the same message. Neither drops its data.
-- Level 2 exists since [decision 90](090-judging-lands-by-policy.md), and the tests `upgrades::` raise a real cluster to it under load.
+- Only the state machine tests the levels up to the previous release's. A replica [proposes nothing below that level](500-one-order-of-upgrade.md).
 
 ## The problem
 

@@ -63,13 +63,13 @@ story is in that decision.
 - [A manifest could lack a file of the folders above its paths](manifest-page-hides-an-outer-file.md)
 - [`land` takes an uncommitted file out of the folder without naming it](land-sets-a-file-aside-without-a-word.md)
 - [A revert of another file hides a new file of a moved folder](revert-elsewhere-hides-a-file-of-a-moved-folder.md)
-- [A finished purge waits again just after an upgrade (open)](mix-finished-purge-waits-again-after-an-upgrade.md)
+- [A finished purge waits again just after an upgrade](mix-finished-purge-waits-again-after-an-upgrade.md)
 - [Removing the last search node asked to copy a deleted file](ops-removing-the-last-search-node-asks-to-copy-a-deleted-file.md)
 - [A trial cluster that has been used takes over the real cluster's backup (open)](ops-used-trial-cluster-takes-over-the-backup.md)
 - [The files of the user's own land were reported as left behind](wc-own-land-is-left-behind-by-a-later-move.md)
 - [The purge of a merged file cancelled the submits behind it](draft-purge-of-a-merged-file-cancels-the-submits-behind-it.md)
 - [A push from a clone of a folder landed half of a draft](git-push-from-a-folder-lands-half-of-a-draft.md)
-- [A stalled backup by 0.2.0 changes what a version over a number means (open)](mix-stalled-old-backup-changes-a-version-over-a-number.md)
+- [A stalled backup by 0.2.0 changes what a version over a number means](mix-stalled-old-backup-changes-a-version-over-a-number.md)
 - [`pull --abort` makes a hidden file count as new](abort-makes-a-hidden-file-count.md)
 - [`pull --abort` removes an ignored file that waits behind a conflict](abort-removes-an-ignored-file-behind-a-conflict.md)
 - [A second try from a topic branch was refused](git-second-try-from-the-topic-branch-is-refused.md)
@@ -180,7 +180,7 @@ story is in that decision.
 - [An emptied pointer hid the loss of the newest record](log-emptied-pointer-hides-a-lost-record.md)
 - [The blob store did not record the removal of a replica](log-forgotten-removal-is-not-in-the-blob-store.md)
 - [A leader whose disk hung only on reads kept the lead](log-leader-whose-reads-hang-keeps-the-lead.md)
-- [A machine that a command of 0.2.0 replaced can oust its successor (open)](log-machine-replaced-by-an-old-command-ousts-its-successor.md)
+- [A machine that a command of 0.2.0 replaced can oust its successor](log-machine-replaced-by-an-old-command-ousts-its-successor.md)
 - [A token's own watches stopped its larger lands](log-own-watches-stop-a-tokens-large-land.md)
 - [The loss of a pointer that three replicas never use stopped them](log-pointer-lost-in-one-of-two-stores-needs-an-operator.md)
 - [A backup by release 0.2.0 changed what a version over a number means](mix-old-commands-backup-changes-a-version-over-a-number.md)

@@ -1,4 +1,6 @@
-# A machine that a command of 0.2.0 replaced can oust its successor (open)
+# A machine that a command of 0.2.0 replaced can oust its successor
+
+[Decision 501](../501-only-a-later-generation-takes-a-vote.md) has ended this bug, and its case is deleted.
 
 Tier 3. The case has this name.
 

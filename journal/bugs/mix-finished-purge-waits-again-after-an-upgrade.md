@@ -1,4 +1,6 @@
-# A finished purge waits again just after an upgrade (open)
+# A finished purge waits again just after an upgrade
+
+[Decision 500](../500-one-order-of-upgrade.md) has ended this bug, and its case is deleted.
 
 **Tier** 4. **Found by** an independent test of mixed releases.
 

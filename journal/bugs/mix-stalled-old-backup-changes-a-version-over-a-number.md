@@ -1,4 +1,6 @@
-# A stalled backup by 0.2.0 changes what a version over a number means (open)
+# A stalled backup by 0.2.0 changes what a version over a number means
+
+[Decision 500](../500-one-order-of-upgrade.md) has ended this bug, and its case is deleted.
 
 **Tier** 1. **Found by** a reading of the code.
 
