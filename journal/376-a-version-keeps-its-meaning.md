@@ -2,7 +2,7 @@
 
 ## What holds today
 
-`41+d7` leaves out landed parents only if d7 has `omits_landed_parents`. A save sets that once the cluster has feature level 6, and every regional cache has said that it knows that level.
+`41+d7` leaves out landed parents only if d7 has `omits_landed_parents`. Every save sets that, because [no node of 0.2.0 runs any more](500-one-order-of-upgrade.md).
 
 ## The problem
 

@@ -114,7 +114,7 @@ fn status_shows_the_leader_lag_backlog_and_hit_rates() {
         assert_snapshot!(cluster.run("cluster status --dir cluster"), @"
         Head 1. Waiting for the blob store: 0 objects, 0 B.
         Members: replica-1.
-        Feature level 6.
+        Feature level 7.
 
         NODE       ROLE    HEAD  LAG  HITS    VERSION  URL
         replica-1  leader  1     0    -       X.Y.Z    http://127.0.0.1:$PORT+0

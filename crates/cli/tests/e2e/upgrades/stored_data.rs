@@ -260,12 +260,12 @@ fn an_upgraded_backup_job_keeps_the_cleaned_file_in_a_backup_without_tombstones(
 #[test]
 fn older_data_opens_and_takes_lands_although_one_replica_is_lost() {
     let Some(old) = Version::second_release() else { return };
-    let cluster = old.start_cluster("--caches 0 --git-gateways 0 --search-nodes 0");
+    let cluster = old.start_cluster("--replicas 5 --caches 0 --git-gateways 0 --search-nodes 0");
     let before = "trunkline checkout work; cd work; echo one > a; trunkline land -m Before
         cd ..; trunkline daemon stop; trunkline down --dir cluster";
     old.shell(&cluster, before);
     let _running =
-        ["replica-1", "replica-2"].map(|name| Version::newest().start_alone(&cluster, name));
+        [1, 2, 3, 4].map(|n| Version::newest().start_alone(&cluster, &format!("replica-{n}")));
     wait_until("the replicas serve", || cluster.run("head").code() == 0);
     assert_eq!(cluster.land("After", &[("b", "two")]), 2);
     cluster.run("token create --name ada --role land").ok();

@@ -88,7 +88,7 @@ pub(super) struct Comparison<'a> {
     host: &'a dyn Host,
     budget: &'a Budget,
     tree: &'a View,
-    tested: HashMap<Revision, Vec<View>>,
+    tested: HashMap<Revision, View>,
 }
 
 impl<'a> Comparison<'a> {
@@ -109,50 +109,41 @@ impl<'a> Comparison<'a> {
         let Comparison { host, budget, tree, .. } = *self;
         let tested = &*match self.tested.entry(tested) {
             Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(unread) => unread.insert(tested_views(host, budget, tested).await?),
+            Entry::Vacant(unread) => unread.insert(tested_view(host, budget, tested).await?),
         };
         let mut paths = Vec::new();
-        for tested in tested {
-            let compare = |trees: &dyn TreeSource, after: &RepoPath| {
-                tree.changes_since(trees, tested, guard, after, NAMED_CAUSES_MAX)
-            };
-            let mut next = Some(RepoPath::root());
-            // A page can be empty although more follow.
-            while let Some(after) = next.filter(|_| paths.is_empty()) {
-                let page = find_all(host, budget, &[after], compare).await?.remove(0);
-                paths.extend(page.items.into_iter().map(|change| change.path));
-                next = page.next;
-            }
+        let compare = |trees: &dyn TreeSource, after: &RepoPath| {
+            tree.changes_since(trees, tested, guard, after, NAMED_CAUSES_MAX)
+        };
+        let mut next = Some(RepoPath::root());
+        // A page can be empty although more follow.
+        while let Some(after) = next.filter(|_| paths.is_empty()) {
+            let page = find_all(host, budget, &[after], compare).await?.remove(0);
+            paths.extend(page.items.into_iter().map(|change| change.path));
+            next = page.next;
         }
-        Ok((tested[0].seq(), paths))
+        Ok((tested.seq(), paths))
     }
 }
 
-/// Each tree that a run at this revision may have read. There are two if a parent had landed by then,
-/// because release 0.2.0 lays such a parent over the number too, and a result does not say who served it.
-async fn tested_views(host: &dyn Host, budget: &Budget, at: Revision) -> Result<Vec<View>> {
+/// The tree that a run at this revision has read.
+async fn tested_view(host: &dyn Host, budget: &Budget, at: Revision) -> Result<View> {
     let own_budget = budget.clone();
     let read = move |_: &dyn Host, live: &dyn Tables| {
         let layer = at.layer().ok_or_else(|| Error::invalid(format!("{at} holds no draft")))?;
-        let mut readings = vec![LayerParts::read(live, layer, None)?];
-        let base = at.stated_seq().unwrap_or(readings[0].base);
-        if base != readings[0].base {
-            readings.push(LayerParts::read(live, layer, Some(base))?);
-            readings.dedup_by_key(|parts| parts.versions.len());
+        let mut parts = LayerParts::read(live, layer, None)?;
+        let base = at.stated_seq().unwrap_or(parts.base);
+        if base != parts.base {
+            parts = LayerParts::read(live, layer, Some(base))?;
         }
-        let changes_of = |LayerParts { versions, merged, .. }| {
-            let mut changes = Vec::new();
-            for version in &versions {
-                changes.extend(read_changes(live, &own_budget, version)?);
-            }
-            changes.extend(merged);
-            Ok(changes)
-        };
-        Ok((base, readings.into_iter().map(changes_of).collect::<Result<Vec<_>>>()?))
+        let mut changes = Vec::new();
+        for version in &parts.versions {
+            changes.extend(read_changes(live, &own_budget, version)?);
+        }
+        changes.extend(parts.merged);
+        Ok((base, changes))
     };
-    let (base, readings) = host.compute(budget, read).await?;
+    let (base, changes) = host.compute(budget, read).await?;
     let trunk = host.trunk_view(budget, base).await?;
-    let view =
-        |changes: Vec<DraftChange>| with_changes(&trunk, changes.iter().map(|edit| &edit.change));
-    Ok(readings.into_iter().map(view).collect())
+    Ok(with_changes(&trunk, changes.iter().map(|edit| &edit.change)))
 }

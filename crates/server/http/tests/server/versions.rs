@@ -1,9 +1,9 @@
 //! Callers and nodes of different versions.
 
-use trunkline_protocol::{AdminRequest, ErrorCode, GitIndexRequest, PurgeRequest, ReleaseQuery};
+use trunkline_protocol::ErrorCode;
 
 use crate::limits::{head, hear, send};
-use crate::rig::{Fault, client, client_of, empty_land, start};
+use crate::rig::{Fault, client, empty_land, start};
 
 #[tokio::test]
 async fn a_caller_whose_range_overlaps_is_served_and_any_other_is_told_what_to_upgrade() {
@@ -39,20 +39,4 @@ async fn a_land_that_may_have_happened_is_not_reported_as_unsupported() {
     nodes[0].fail(Fault::Refuse(ErrorCode::Unavailable), 0);
     nodes[1].fail(Fault::Refuse(ErrorCode::Unsupported), 0);
     assert!(client(&nodes).land(empty_land()).await.unwrap_err().is_retryable());
-}
-
-#[tokio::test]
-async fn a_node_that_is_down_does_not_keep_a_caller_from_its_fallback() {
-    let nodes = start::<2>().await;
-    nodes[0].fail(Fault::Refuse(ErrorCode::Unavailable), 0);
-    nodes[1].fail(Fault::Refuse(ErrorCode::Unsupported), 0);
-    let client = client_of("admin", &nodes);
-    let scan = PurgeRequest::ScanPaths { after: Default::default(), paths: Vec::new() };
-    let refusals = [
-        client.content_rules(Vec::new()).await.err(),
-        client.git_index(GitIndexRequest::FindLayerObjects(Vec::new())).await.err(),
-        client.releases(ReleaseQuery::FindImported("abcdef12".into())).await.err(),
-        client.admin(AdminRequest::Purge(scan.into())).await.err(),
-    ];
-    assert_eq!(refusals.map(|it| it.unwrap().code), [ErrorCode::Unsupported; 4]);
 }

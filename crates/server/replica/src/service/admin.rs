@@ -75,10 +75,10 @@ pub(super) async fn admin(
             Ok(AdminReply::Tokens(token_list::list(replica, context, after).await?))
         }
         AdminRequest::RevokeToken { name } => {
-            revoke_name(replica, context, name, None).await.map(|()| AdminReply::Done)
+            revoke(replica, caller, name, None).await.map(|()| AdminReply::Done)
         }
         AdminRequest::RevokeTokenAndWait { name, .. } => {
-            revoke_name(replica, context, name.clone(), retry_id).await?;
+            revoke(replica, caller, name.clone(), retry_id).await?;
             super::token_names::report_missed_sign_in(replica, context, name).await?;
             list_uninformed(replica, context, replica.state.info().revocations_version).await
         }
@@ -180,22 +180,6 @@ async fn bind_name(
         revoke(replica, caller, name, None).await?;
     }
     list_uninformed(replica, context, replica.state.info().revocations_version).await
-}
-
-async fn revoke_name(
-    replica: &Replica,
-    context: &RequestContext,
-    name: String,
-    retry_id: Option<RetryId>,
-) -> Result<()> {
-    if audit::event_of(replica, context.caller(), retry_id).await?.is_none() {
-        // A node of release 0.2.0 does not know a token as `CREATOR/NAME`, and must refuse it too.
-        for serial in token_list::delegated_serials(replica, context, name.clone()).await? {
-            revoke(replica, context.caller(), Revocations::name_of_serial(serial, &name), None)
-                .await?;
-        }
-    }
-    revoke(replica, context.caller(), name, retry_id).await
 }
 
 async fn revoke(

@@ -95,21 +95,6 @@ pub(super) async fn name_with_serial(
     replica.compute(&context.budget, find).await
 }
 
-/// The serials of the valid tokens that policies know by this name of the form `CREATOR/NAME`.
-pub(super) async fn delegated_serials(
-    replica: &Replica,
-    context: &RequestContext,
-    name: String,
-) -> Result<Vec<u64>> {
-    if !name.contains('/') {
-        return Ok(Vec::new());
-    }
-    let mut tokens =
-        replica.compute(&context.budget, |replica, live| actors(replica, live)).await?;
-    tokens.retain(|token| token.is_delegated && !token.is_revoked && token.actor.name == name);
-    Ok(tokens.into_iter().map(|token| token.serial).collect())
-}
-
 /// A page of the tokens that have not expired. An admin token with paths sees only those that a token
 /// of its name has created.
 pub(super) async fn list(
@@ -142,8 +127,6 @@ pub(super) async fn list(
 pub(super) struct ListedActor {
     pub(super) actor: Actor,
     pub(super) is_revoked: bool,
-    is_delegated: bool,
-    serial: u64,
 }
 
 /// Every listed token that has not expired.
@@ -152,8 +135,7 @@ pub(super) fn actors(replica: &Replica, live: &dyn Tables) -> Result<Vec<ListedA
     let actor = |record: std::io::Result<TokenRecord>| {
         let record = record.map_err(disk_error)?;
         let TokenInfo { grant, issuer, is_revoked, .. } = describe(&record, &revocations)?;
-        let (actor, is_delegated) = (grant.actor(issuer.as_ref()), issuer.is_some());
-        Ok(ListedActor { actor, is_revoked, is_delegated, serial: record.serial })
+        Ok(ListedActor { actor: grant.actor(issuer.as_ref()), is_revoked })
     };
     token_records(live, (trunkline_auth::now(), 0)).map(actor).collect()
 }
