@@ -3,7 +3,7 @@
 ## What holds today
 
 - An upgrade has one order: replicas, regional caches, gateways and search nodes, then clients.
-- A server serves the previous release's programs. A new program has no fallback for an older server, and says so when it needs a newer one.
+- A server serves the previous release's programs, except for backup jobs. A new program has no fallback for an older server, and says so when it needs a newer one.
 - Programs before 0.3.0 are refused by their protocol version. Stored data of every format still opens.
 - A replica proposes no command below the *base level*, which is the previous release's feature level. That wait is in one place, `Replica::propose_slow`.
 - The leader raises the level to the base once a majority of the members has answered and none that answered is older. Any higher level needs an answer from every member.
@@ -29,7 +29,7 @@ The bugs showed that the promise could not be kept. An old program decodes a rec
 |---|---|---|
 | Where does a replica wait for the base level? | In its readiness | Not built. It would also refuse reads, which need no level |
 | | In the one function that proposes | Chosen. About 30 tests of a level and their other branches went |
-| When does the level rise to the base? | When every member answers, as before | Rejected. Older data with one dead replica could never rise, because removing that replica is itself a command |
+| When does the level rise to the base? | When every member answers, as before | Rejected. Older data with a replica that was added and never started could never rise, because removing that replica is itself a command |
 | | At once, without asking | Rejected. One replica that was upgraded by mistake from 0.2.0 would stop the other two for good |
 | | When a majority answers, and none of them is older | Chosen |
 | What does a new cache do beside old replicas? | Serve, and go on stating its level | Rejected. That field serves only the wrong order |
@@ -48,6 +48,7 @@ Every run now keeps contents for one second, and ends only when nothing is retai
 ## What it costs
 
 - Users of 0.2.0 upgrade through 0.3.0, or stop all nodes.
+- Backups pause from the first upgraded replica until the backup jobs follow the caches.
 - A cache that is upgraded too early serves nothing until a replica follows.
 - A backup job of 0.2.0 reports the refusal as "the node that answered is too old". That text is the old program's own.
 - New log entries still carry the caches' level as the constant 6, because a replica of 0.3.0 reads it during an upgrade.

@@ -245,6 +245,7 @@ class Operations(Faults):
         for node in [*rig.in_upgrade_order(self.rng), "the clients"]:
             t0 = now()
             if node == "the clients":
+                rig.record.note("servers upgraded", t0=t0)
                 rig.use_program(rig.new_program)
             else:
                 with rig.killed(node, how=signal.SIGTERM):

@@ -256,23 +256,24 @@ fn an_upgraded_backup_job_keeps_the_cleaned_file_in_a_backup_without_tombstones(
     new.shell(&cluster, "trunkline backup safe; trunkline restore safe --dir restored");
 }
 
-/// Below the base level the cluster could not even remove the lost replica.
+/// Below the base level the cluster could not even remove that replica.
 #[test]
-fn older_data_opens_and_takes_lands_although_one_replica_is_lost() {
+fn older_data_takes_lands_although_an_added_replica_has_never_started() {
     let Some(old) = Version::second_release() else { return };
-    let cluster = old.start_cluster("--replicas 5 --caches 0 --git-gateways 0 --search-nodes 0");
-    let before = "trunkline checkout work; cd work; echo one > a; trunkline land -m Before
-        cd ..; trunkline daemon stop; trunkline down --dir cluster";
-    old.shell(&cluster, before);
+    let cluster = old.start_cluster("--caches 0 --git-gateways 0 --search-nodes 0");
+    // Without the manifest, the command leaves it to the operator to start the replica.
+    let before = format!(
+        "(trunkline checkout work; cd work; echo one > a; trunkline land -m Before)
+        mv cluster/cluster.json manifest
+        trunkline cluster add-replica extra --host 127.0.0.1 --port {} --dir cluster
+        mv manifest cluster/cluster.json; trunkline daemon stop; trunkline down --dir cluster",
+        cluster.port(20)
+    );
+    old.shell(&cluster, &before);
     let _running =
-        [1, 2, 3, 4].map(|n| Version::newest().start_alone(&cluster, &format!("replica-{n}")));
+        [1, 2, 3].map(|n| Version::newest().start_alone(&cluster, &format!("replica-{n}")));
     wait_until("the replicas serve", || cluster.run("head").code() == 0);
     assert_eq!(cluster.land("After", &[("b", "two")]), 2);
-    cluster.run("token create --name ada --role land").ok();
-    let status: Value =
-        serde_json::from_str(&cluster.run("cluster status --json").stdout()).unwrap();
-    assert_eq!(
-        status["feature_level"], 6,
-        "the lost replica may be of the oldest supported release"
-    );
+    let status = cluster.run("cluster status --dir cluster").to_string();
+    assert!(status.contains("extra (joining)") && status.contains("Feature level 6."), "{status}");
 }
