@@ -57,12 +57,15 @@ fn an_empty_replica_elsewhere_replaces_the_member_of_its_name() -> Outcome {
 
 #[test]
 fn a_removal_that_would_lose_the_majority_is_refused() -> Outcome {
-    removal_is_refused_beside(World::kill)
+    removal_is_refused_beside(|world, _, host| world.kill(host))
 }
 
 #[test]
 fn a_removal_that_would_leave_the_majority_to_a_hanging_disk_is_refused() -> Outcome {
-    removal_is_refused_beside(|world, host| world.set_disk_hanging(host, true))
+    removal_is_refused_beside(|world, leader, host| {
+        world.direct_clients_to(&[leader]);
+        world.set_disk_hanging(host, true)
+    })
 }
 
 #[test]
@@ -83,10 +86,10 @@ fn a_newcomer_whose_disk_hangs_gets_no_vote_that_the_majority_would_need() -> Ou
     world.finish()
 }
 
-fn removal_is_refused_beside(fault: fn(&mut World, usize)) -> Outcome {
+/// `fault` gets the leader, and the host that it must break.
+fn removal_is_refused_beside(fault: fn(&mut World, usize, usize)) -> Outcome {
     let (mut world, [leader, alive, dead]) = cluster()?;
-    world.direct_clients_to(&[leader]);
-    fault(&mut world, dead);
+    fault(&mut world, leader, dead);
     world.run_for_ms(2000);
     let mut remove = |host| {
         world
