@@ -34,6 +34,9 @@ A design review counted six kinds of file that each answered "is this my store?"
 | The cluster folder lists the stores that it has labelled | Not needed. `init` labels an empty store only beside one that is the cluster's, which needs no record |
 | A bucket of a pair must hold the newest seal | Not built. A bucket may lose its newest writes. It is retired if it lacks that seal and names another pair than the log does |
 
+Two existing tests found faults in the first version. It labelled whatever store a restored folder named, even an older copy, and the right volume then had no label. So `init` first looks for the restore's note.
+And while the store was silent, one reader after another waited 3 s for the label. The address had needed no request. Now readers fail at once, and the label is sought in the background.
+
 ## What it costs
 
 - `init` must reach the store once. The kits for tests on several machines are prepared before their stores exist, so they write the label themselves.

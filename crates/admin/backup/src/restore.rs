@@ -111,10 +111,16 @@ impl Backup {
         admin_records
             .iter()
             .try_for_each(|record| history.append_event(&(admin_records.len(), record)))?;
-        let receipt = restore_receipt(tip.id, index.release_event_count(), last_event);
+        let receipt = self.receipt();
         put_staged_list(target, &receipt, week, &staged).await?;
         target.put_named(&receipt, Default::default()).await?;
         Ok(Restored { unread_through, purged_at_heads: purged_heads.names(), has_audit_gap })
+    }
+
+    /// The name of the value that a finished restore of this backup leaves in the blob store.
+    pub fn receipt(&self) -> String {
+        let index = &self.index;
+        restore_receipt(index.tip().id, index.release_event_count(), index.drafts.last_event())
     }
 
     async fn restore_contents(

@@ -109,7 +109,7 @@ pub async fn restore(
         check_is_no_backup(second_store).await?;
     }
     let restored = RestoredHistory::in_folder(dir);
-    let history = restored.begin(store)?;
+    let history = restored.begin(store, &backup.receipt())?;
     let mut writer = BufWriter::new(history.as_file());
     let outcome = backup
         .restore(&target, second_store.as_ref(), lands_to_read, &mut writer, on_progress)

@@ -538,7 +538,7 @@ fn a_restore_deletes_and_overwrites_nothing_that_it_did_not_write() {
     cluster.run("restore taken/restored --dir new").ok();
     cluster.write("new/restored/notes.txt", "mine");
     cluster.run("restore taken/restored --dir new").ok();
-    assert_eq!(cluster.shell("ls new/restored").ok(), "history\nnotes.txt\nstore.toml\n");
+    assert_eq!(cluster.shell("ls new/restored").ok(), "history\nnotes.txt\nreceipt\nstore.toml\n");
 }
 
 #[test]

@@ -7,13 +7,14 @@ use futures::future::try_join;
 use tokio::time::{Instant, sleep, timeout};
 use trunkline_auth::SigningKey;
 use trunkline_model::TrunkId;
+use trunkline_node::ReplicaError;
 use trunkline_store::ownership::handover::Candidate;
 use trunkline_store::ownership::labels::Standing;
 use trunkline_store::{self as store, Config};
 
 use super::keys::{SIGNING_KEY, new_signing_key};
 use super::succession::Succession;
-use super::{ClusterFolder, DESCRIPTION, KEYS, NEW_KEYS_MARK};
+use super::{ClusterFolder, DESCRIPTION, KEYS, NEW_KEYS_MARK, RestoredHistory};
 use crate::files::replace_file;
 use crate::store_file::resolve_store_paths;
 
@@ -46,8 +47,10 @@ impl ClusterFolder {
         self.check_writable()?;
         self.check_restored_store()?;
         let key = new_signing_key();
+        // A restore fills only the first store.
+        let mut receipt = RestoredHistory::in_folder(&self.dir).receipt();
         for config in self.store_configs()? {
-            give_to_new_trunk(&config, key.trunk()).await?;
+            give_to_new_trunk(&config, key.trunk(), receipt.take()).await?;
         }
         replace_file(&mark, "")?;
         Ok(key.save(&keys.join(SIGNING_KEY))?)
@@ -87,11 +90,17 @@ impl ClusterFolder {
     }
 }
 
-async fn give_to_new_trunk(config: &Config, trunk: TrunkId) -> Result<()> {
+/// A store without the `receipt` of a restore gets no label, because the right store could then get none.
+async fn give_to_new_trunk(config: &Config, trunk: TrunkId, receipt: Option<String>) -> Result<()> {
     let (store, deadline) =
         (Candidate::for_new_trunk(config)?, Instant::now() + NEW_TRUNK_PATIENCE);
+    let give = async || match &receipt {
+        Some(receipt) if !store.holds(receipt).await? => Ok(false),
+        _ => store.give_as_new(trunk).await.map(|()| true),
+    };
     loop {
-        match store.give_as_new(trunk).await {
+        match give().await {
+            Ok(false) => bail!(ReplicaError::NotRestored),
             Err(store::Error::Unavailable(_))
                 if matches!(config, Config::S3(_)) && Instant::now() < deadline =>
             {
@@ -102,7 +111,7 @@ async fn give_to_new_trunk(config: &Config, trunk: TrunkId) -> Result<()> {
                  Check the store's settings, and run this command on a machine that can write to the \
                  store, such as a replica's"
             ),
-            outcome => return outcome.context("no cluster was created"),
+            outcome => return outcome.map(drop).context("no cluster was created"),
         }
     }
 }

@@ -13,6 +13,8 @@ use crate::store_file::{StoreFile, is_same_store};
 /// Tells the blob store's file from one of the same name that an operator has written.
 const HEADING: &str =
     "# Written by `trunkline restore`, and deleted when the cluster is created.\n";
+/// Holds the name of the note that the restore leaves in the blob store.
+const RECEIPT: &str = "receipt";
 const PARTIAL_HISTORY: &str = "history.partial";
 
 /// A restored history, and the configuration of the blob store that holds its contents. The
@@ -26,11 +28,12 @@ impl RestoredHistory {
 
     /// Marks the folder, so that no empty cluster is made in it if the restore is interrupted.
     /// Returns the file to write the history to.
-    pub fn begin(&self, store: store::Config) -> Result<NamedTempFile> {
+    pub fn begin(&self, store: store::Config, receipt: &str) -> Result<NamedTempFile> {
         self.check_is_own()?;
         self.remove()?;
         let settings = toml::to_string(&StoreFile { store })?;
         replace_file(&self.store_file(), format!("{HEADING}{settings}"))?;
+        replace_file(&self.0.join(RECEIPT), receipt)?;
         Ok(tempfile::Builder::new().prefix(PARTIAL_HISTORY).rand_bytes(0).tempfile_in(&self.0)?)
     }
 
@@ -77,6 +80,11 @@ impl RestoredHistory {
         Ok(())
     }
 
+    /// The name of the note by which the store shows that it has the restored contents.
+    pub(super) fn receipt(&self) -> Option<String> {
+        fs::read_to_string(self.0.join(RECEIPT)).ok().filter(|_| self.store_file().exists())
+    }
+
     pub(crate) fn history(&self) -> PathBuf {
         self.0.join("history")
     }
@@ -84,7 +92,8 @@ impl RestoredHistory {
     /// Removes the files that a restore writes, and the folder if nothing else is in it.
     pub(super) fn remove(&self) -> Result<()> {
         if self.store_file().exists() {
-            for file in [self.store_file(), self.history(), self.0.join(PARTIAL_HISTORY)] {
+            let [receipt, partial] = [RECEIPT, PARTIAL_HISTORY].map(|name| self.0.join(name));
+            for file in [receipt, self.store_file(), self.history(), partial] {
                 ignore_not_found(fs::remove_file(file))?;
             }
             fs::remove_dir(&self.0).ok();

@@ -78,7 +78,7 @@ pub async fn announce(store: &BlobStore, trunk: TrunkId) -> Result<(), Error> {
 }
 
 /// Whether the store holds a backup, and belongs to no cluster.
-pub async fn is_backup(store: &BlobStore) -> Result<bool, Error> {
+async fn is_backup(store: &BlobStore) -> Result<bool, Error> {
     // The first release let a cluster back up into its own store.
     Ok(store.get_named(BACKUP_INDEX).await?.is_some()
         && store.list_named(FOUNDERS).await?.iter().all(|name| name.parse::<TrunkId>().is_err()))

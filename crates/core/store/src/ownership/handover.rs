@@ -66,9 +66,9 @@ impl Candidate {
         Labels::read(&self.0).await
     }
 
-    /// Whether the store holds a backup, and belongs to no cluster.
-    pub async fn is_backup(&self) -> Result<bool, Error> {
-        claims::is_backup(&self.0).await
+    /// Whether the store has a value of this name.
+    pub async fn holds(&self, name: &str) -> Result<bool, Error> {
+        Ok(self.0.get_named(name).await?.is_some())
     }
 
     /// Gives the store to a trunk that has not started yet, or to a cluster as the partner of its store.

@@ -1,5 +1,8 @@
 //! Keeps a replica from drawing conclusions from a bucket that is not the cluster's current one.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 use trunkline_protocol::{Error, Result};
@@ -8,11 +11,14 @@ use trunkline_store::{self as store, BlobStore};
 use super::Replica;
 use super::contents::{STORE_SILENCE_MAX, silent_store};
 
-/// Lets one request at a time wait for a store that has failed to show its label.
+/// A store that works again shows its label within this time.
+const RETRY_WAIT: Duration = Duration::from_millis(250);
+
+/// Fails requests at once while the store does not show its label, so that readers do not pile up.
 #[derive(Default)]
 pub(super) struct Recognition {
-    failure: parking_lot::Mutex<Option<Error>>,
-    retry: Mutex<()>,
+    failure: Arc<parking_lot::Mutex<Option<Error>>>,
+    retry: Arc<Mutex<()>>,
 }
 
 impl Replica {
@@ -20,15 +26,27 @@ impl Replica {
     /// nothing about this cluster's contents.
     pub(super) async fn own_store(&self) -> Result<&BlobStore> {
         if self.stores.is_recognised() {
+            self.recognition.failure.lock().take();
             return Ok(&self.store);
         }
-        let (turn, failure) = (self.recognition.retry.try_lock(), &self.recognition.failure);
-        if let Some(last_failure) = failure.lock().clone().filter(|_| turn.is_err()) {
-            return Err(last_failure);
+        let (stores, failure) = (self.stores.clone(), self.recognition.failure.clone());
+        let has_failed = failure.lock().is_some();
+        let attempt = async move {
+            let outcome = in_time(stores.check_is_recognised()).await;
+            *failure.lock() = outcome.clone().err();
+            outcome
+        };
+        if !has_failed {
+            return attempt.await.map(|()| &self.store);
         }
-        let outcome = in_time(self.stores.check_is_recognised()).await;
-        *failure.lock() = outcome.clone().err();
-        outcome.map(|()| &self.store)
+        if let Ok(turn) = self.recognition.retry.clone().try_lock_owned() {
+            let retry = tokio::spawn(async move {
+                let _turn = turn;
+                attempt.await
+            });
+            timeout(RETRY_WAIT, retry).await.ok();
+        }
+        self.recognition.failure.lock().clone().map_or(Ok(&self.store), Err)
     }
 }
 
