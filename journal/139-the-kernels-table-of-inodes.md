@@ -38,5 +38,5 @@ The scaled p99 divides a larger job's time by its size over 60,000. Jobs share m
 
 A job still costs twice what it does alone, and 3.5 to 3.8 s of that is in the node cache. The next step is a profile of this run. We suspect the locks of the one tmpfs, the folders' entries in the table, and unpacking files that running jobs hold.
 
-[The performance page](../docs/reference/performance.md#the-real-size-on-one-host) has later runs with 3 million files and no unrelated inodes, which agree with these.
+[Entry 253](253-the-release-against-its-predecessor.md#each-run) has later runs with 3 million files and no unrelated inodes, which agree with these.
 One pair of runs of the standard burst, with 40,000 files and 200 jobs, gave a p99 of 146 ms for 0.1.0 and 112 ms now, and 100 and 98 ms of CPU time for a job. The host was noisy during the first of them.

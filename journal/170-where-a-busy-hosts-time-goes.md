@@ -57,7 +57,7 @@ Its cost is therefore the file system's own. With 95% of the bytes held, a job t
 
 ## On a quiet machine
 
-`dense` then ran three times with 3 million files, at commit 1d556ab3. [The performance page](../docs/reference/performance.md#the-real-size-on-one-host) has the figures.
+`dense` then ran three times with 3 million files, at commit 1d556ab3. [Entry 253](253-the-release-against-its-predecessor.md#each-run) has the figures.
 With 60 jobs the scaled p99 was 3.6 to 8.3 s, against 6.2 to 8.9 s at commit c4d664a8 with other seeds. So removing the serial steps gained nothing that these runs can show.
 
 The standard burst ran at commit 68cd39a0 and release 0.1.0 alternately, as `run burst --scale 0.05 --bursts 3 --regions 3` on one machine. No answer was wrong.

@@ -36,7 +36,7 @@ The probes also tell when to stop waiting for a store. A read moves after 750 ms
 
 ## Measured
 
-[Performance](../docs/reference/performance.md#three-regions) has the figures. With the first region lost, none of 420 cold reads failed, in each of four runs. A machine that named only the lost region failed all its jobs in the first run, and none in the three runs that gave it a fallback.
+[The last section](#three-regions-measured) has the figures. With the first region lost, none of 420 cold reads failed, in each of four runs. A machine that named only the lost region failed all its jobs in the first run, and none in the three runs that gave it a fallback.
 Two more runs ended before any fault, because the script could not move the leader into the first region.
 
 ## A wrong guess
@@ -55,3 +55,17 @@ A bucket with Object Lock, which is a natural choice for a second copy, refuses 
 - A comparison that a change of leader interrupts lists everything again. It copies nothing twice.
 - A cache asks a replica before it asks a store, and that replica confirms with a majority. So a cold read beside the second store still takes two round trips between regions.
 - A restore fills only the first store.
+
+## Three regions, measured
+
+[Five replicas in three regions](../docs/guides/regions.md), with two blob stores, took 80 lands per second at commit c1a7447. The regions were network namespaces on four cores of a busy machine, and the stores were mocks of S3.
+The table gives the median and the p99 of a land over HTTP, in ms, for each of four runs.
+
+| Writer's region | Round trip to the leader | Median | p99 | Median without the first region |
+|---|---|---|---|---|
+| First | 0 ms | 52, 58, 113, 186 | 72, 78, 247, 465 | |
+| Second | 40 ms | 97, 99, 176, 276 | 115, 124, 328, 572 | 91, 90, 106, 106 |
+| Third | 80 ms | 138, 136, 220, 317 | 158, 172, 388, 638 | 174, 176, 193, 195 |
+
+The distances alone cost 40, 80 and 120 ms. When the first region was lost with its leader and its store, acknowledgements paused for 0.7 to 1.2 s, and no checkout or cold read through the other regions' caches failed.
+Restarting a survivor then paused them for 3.0 to 5.5 s.

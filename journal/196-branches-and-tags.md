@@ -29,7 +29,7 @@ A working copy never changes its branch, so that a hotfix cannot land on the tru
 
 ## On real data
 
-An import of tokio kept the ids of all 83 heads and 411 tags, and a checkout of each tag equalled Git's tree. [The timings](../docs/reference/performance.md#branches-and-tags) meet their targets, except that an ordinary `git fetch` pays for every tag.
+An import of tokio kept the ids of all 83 heads and 411 tags, and a checkout of each tag equalled Git's tree. [The timings](#timings) meet their targets, except that an ordinary `git fetch` pays for every tag.
 
 `git describe --first-parent` falls short. A clone with the original ids ends at the newest merge, because Git accepts a merge with all its parents or with none.
 There it agreed for 3,021 of 3,858 commits, and found no tag for the others, among them the head of `main`. In the clone without merges it named the same tag for all 4,924 commits. The distance differed for 202 of them, as that clone has no empty commits.
@@ -47,3 +47,26 @@ To close the gap, the import must keep merged commits, and a fetch must follow s
 
 Somebody else compared 30 random histories with a model, each with up to four branches, tags, old bases, and files that become folders. It covered verdicts, checkouts, mounts, `pull --to`, `pick`, and clones of the trunk and of folders.
 Each history then lost its newest lands, 8 to a restore and 22 to `accept-data-loss`, went on differently, and reattached its working copies. No answer was wrong.
+
+## Timings
+
+Three replicas, one cache and the client shared four cores of a busy machine. Each cell gives the range of three runs' medians. The two sides alternated.
+
+With 3 million files, a small land took 15 to 18 ms. Creating a branch took 16 to 19 ms, creating a tag 16 to 17 ms, and a small land on a branch 17 to 21 ms.
+
+The next figures are for 5,000 files and 5,000 lands on the trunk, with all data in memory.
+
+| On the trunk | No branch or tag | 1,000 branches and 50,000 tags |
+|---|---|---|
+| A small land | 7.7 to 8.6 ms | 6.3 to 7.8 ms |
+| A checkout of 150 files | 24 to 27 ms | 25 to 28 ms |
+| A land and its `git fetch`, in a clone made with `--single-branch --no-tags` | 84 to 95 ms | 75 to 97 ms |
+| A land and its `git fetch origin main`, in an ordinary clone | 71 to 78 ms | 707 to 912 ms |
+
+Git asks for all tags, and compares them with its own. With those tags and nothing to fetch, it took 422 to 458 ms from the gateway, and 291 to 398 ms from a local Git repository.
+
+| Read | The trunk's head | A branch of 5,000 lands, by its name |
+|---|---|---|
+| One file over HTTP | 2.1 to 2.4 ms | 2.5 to 2.7 ms |
+| `trunkline cat` | 23 to 24 ms | 26 to 27 ms |
+| A checkout of 150 files | 22 to 29 ms | 26 to 33 ms |

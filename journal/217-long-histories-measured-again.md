@@ -1,6 +1,6 @@
 # 217. Long histories, measured again
 
-**Today** a restore prepares eight segments at once, and `verify` compares trees while it reads contents. [Performance](../docs/reference/performance.md#a-long-history) has the figures, and [250](250-a-year-of-history.md) the later changes.
+**Today** a restore prepares eight segments at once, and `verify` compares trees while it reads contents. [Entry 250](250-a-year-of-history.md#all-figures) has the figures, and [250](250-a-year-of-history.md) the later changes.
 
 ## Was it only the busy machine?
 

@@ -1,6 +1,6 @@
 # 250. A year of history
 
-**Today** a restore keeps the path index in memory and stores it once, and a replica caches the stored rows of tree nodes. [Performance](../docs/reference/performance.md#a-long-history) has the run with 3 million files and 15 million lands, which was made before both changes.
+**Today** a restore keeps the path index in memory and stores it once, and a replica caches the stored rows of tree nodes. [The last section](#all-figures) has the run with 3 million files and 15 million lands, which was made before both changes.
 
 All times are from four reserved cores of a machine whose load average swung between 60 and 210. Compare only the runs of one row.
 
@@ -51,3 +51,42 @@ Shallow and partial clones were equal from the first gateway and from gateways t
 
 1. Age a trunk with `NODE_DELTAS_MAX` at 7. It should speed up the copy, `verify` and aging alike, and needs a new measurement of the disk.
 2. Bound a Git gateway's repositories of folders. They share one database, which cannot free single rows. Dropping all of it at a limit would make every folder in use start again from its first land, so I built neither.
+
+## All figures
+
+These trunks are from [`trunkline-bench age`](../docs/design/benchmarks.md#a-long-history), with one replica and all data in memory. Their contents are tiny, so any cost of 150 GB of contents is extrapolated.
+The 32 cores ran three such trunks at once, at about half load. The 4 cores were part of an overloaded machine.
+
+| 200,000 files and 5 million lands of two files | Cores | Result |
+|---|---|---|
+| An empty Git gateway starts and serves a shallow clone | 32 | 2.5 to 3.2 s, with 31 MiB of disk |
+| It then serves a shallow clone of land 500,000 | 32 | 2.7 to 3.4 s |
+| The first gateway derives every land (one run) | 32 | 848 s, ending with 970 MiB of disk |
+| A daily `verify --record`, from a restarted replica | 4 | 38, 38 and 48 s, which misses the target of 30 s |
+| A full `verify`, at commit 791ff888 (one run) | 32 | 823 s |
+| A first backup (one run) | 32 | 446 s, with an index of 1.2 MB |
+| A restore into the existing blob store serves the head | 4 | 130, 103 and 68 s, against a target of 120 s |
+
+| 3 million files, and lands of five files | Cores | Result |
+|---|---|---|
+| The replica's disk at 2.5 million lands, beside a Git gateway (one run) | 32 | 2.24 KB a land, of which 0.84 KB is state |
+| An empty replica serves the head after it votes, at 1 million lands | 4 | 44, 27 and 19 s |
+| A checkout of 60,000 files at the head of those lands | 4 | 0.41 to 0.66 s |
+| The same at land 100,000 | 4 | 0.40 to 0.80 s |
+| `log --author` without a match, among 23,000 authors | 4 | 0.05 to 0.07 s |
+
+One trunk with 3 million files and lands of one file grew to a year's history, on 4 cores and without a restart of its replica:
+
+| Lands | 1 million | 5 million | 15 million |
+|---|---|---|---|
+| The replica's peak memory so far | 954 MiB | 954 MiB | 954 MiB |
+| Its state and derived data | 1.5 GiB | 4.4 GiB | 11.3 GiB |
+| A small land, median | 3.1 to 3.5 ms | 2.9 to 3.1 ms | 3.2 to 3.9 ms |
+| A small land, p99 | 4.8 to 6.2 ms | 5.4 to 7.9 ms | 7.4 to 10.0 ms |
+| An empty replica votes | 6 s (one run) | 20, 16 and 18 s | 59, 51 and 45 s |
+| It then serves the head | 12 s (one run) | 14, 19 and 22 s | 43, 38 and 30.3 s |
+
+At 15 million lands, the p99 misses its target of 1.5 times that at 1 million, and the empty replica misses its 30 s.
+At 5 million, a restore of this trunk served the head after 91, 111 and 122 s, and a daily `verify --record` took 35 to 52 s.
+
+`import git` took 1,076 to 1,309 commits per second from a history of 20,000 files and 10,000 commits.
