@@ -62,10 +62,12 @@ impl DraftReview<'_> {
         let others = approvers.clone().map(|actor| actor.person().to_owned());
         let others = Vec::from_iter(self.authors.iter().cloned().chain(others));
         approvers.find_map(|actor| {
-            let names @ [one, other] =
+            let [one, other] =
                 [actor.person(), self.people.possible_alias(actor, &others)?];
-            let remedy = self.people.remedy(names);
-            Some(format!("; {one} and {other} may be one person, until an administrator {remedy}"))
+            Some(format!(
+                "; {one} and {other} may be one person, until an administrator binds either name to \
+                 its holder's account with `trunkline token bind`"
+            ))
         })
     }
 }

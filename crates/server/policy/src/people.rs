@@ -65,11 +65,6 @@ impl People {
         authors.iter().find(|name| !self.agents.contains(*name) && is_doubtful(name))
     }
 
-    /// What an administrator must do before these two names count as two people.
-    pub(crate) fn remedy(&self, _: [&str; 2]) -> &'static str {
-        "binds either name to its holder's account with `trunkline token bind`"
-    }
-
     /// How many different people are certainly among these.
     pub(crate) fn count<'a>(&self, actors: impl Iterator<Item = &'a Actor>) -> usize {
         let mut names = Vec::<&str>::new();
