@@ -313,10 +313,11 @@ fn a_backed_out_land_does_not_come_back_if_it_has_another_name_for_the_file() {
     ];
     for (mine, before, landed, after, expected) in cases {
         let cluster = another_version_lands(mine, before, landed, after);
-        // The change may stay only as a conflict, which cannot land by itself.
-        cluster
-            .shell("cd work; trunkline pull || { ! trunkline land && trunkline revert --all; }")
-            .ok();
+        // The change stays only as a conflict, which cannot land by itself.
+        for command in ["pull", "land"] {
+            assert_eq!(cluster.run_in("work", command).code(), 3, "{mine}; {after}");
+        }
+        in_work(&cluster, "trunkline revert --all");
         assert_eq!(trunk_after_landing(&cluster), expected, "{mine}; {after}");
     }
 }
@@ -357,19 +358,19 @@ fn a_new_file_that_has_landed_in_place_of_another_file_becomes_a_conflict() {
 #[test]
 fn lines_that_have_landed_in_another_file_become_a_conflict() {
     let new = "(echo bad; seq 5) > new";
-    for (mine, landed, conflict) in [
-        (&*format!("{new}; rm b"), "cp ../work/new b", "new"),
-        (&format!("{new}; echo mine >> b"), "cp ../work/new b", "new"),
-        (&format!("{new}; seq 100 200 >> new"), "echo bad >> b", "new"),
-        (&format!("{new}; cp new twin"), "cp ../work/new c", "twin"),
-        ("echo bad >> a; mv a new", "cp ../work/new b", "new"),
-        ("echo bad >> a", "echo bad >> b", "a"),
+    for (mine, landed, conflicts) in [
+        (&*format!("{new}; rm b"), "cp ../work/new b", &["new"][..]),
+        (&format!("{new}; echo mine >> b"), "cp ../work/new b", &["new"]),
+        (&format!("{new}; seq 100 200 >> new"), "echo bad >> b", &["new"]),
+        (&format!("{new}; cp new twin"), "cp ../work/new c", &["new", "twin"]),
+        ("echo bad >> a; mv a new", "cp ../work/new b", &["a", "new"]),
+        ("echo bad >> a", "echo bad >> b", &["a"]),
     ] {
         let cluster = another_version_lands(mine, "true", landed, BACK_OUT);
         let error = cluster.run_in("work", "pull --json").error_json(3);
-        assert!(error["paths"].as_array().unwrap().contains(&json!(conflict)), "{mine}: {error}");
+        assert_eq!(error["paths"], json!(conflicts), "{mine}");
         assert_eq!(cluster.run_in("work", "land").code(), 3, "{mine}");
-        assert!(cluster.read(&format!("work/{conflict}")).contains("bad\n"));
+        assert!(cluster.read(&format!("work/{}", conflicts.last().unwrap())).contains("bad\n"));
     }
 }
 

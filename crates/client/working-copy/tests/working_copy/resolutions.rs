@@ -196,7 +196,9 @@ fn a_conflicted_file_that_is_renamed_among_many_new_files_is_not_committed_as_de
     sandbox.remove_markers();
     rename(&sandbox, "list", "moved");
     (0..250).for_each(|number| sandbox.write(&format!("logs/{number}"), "started\n"));
-    assert!(matches!(sandbox.open().continue_pull(), Err(Error::UnclearRenames { .. })));
+    let mut files = Vec::from_iter((0..250).map(|number| format!("logs/{number}")));
+    files.sort();
+    assert_unclear(&sandbox, &Vec::from_iter(files.iter().map(String::as_str).chain(["moved"])));
 }
 
 #[test]
