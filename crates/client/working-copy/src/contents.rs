@@ -20,7 +20,7 @@ use trunkline_protocol::PackedObject;
 use crate::disk::{Disk, SyncMethod, sync_path};
 use crate::error::{Error, Result, WithPath, display_path, unless_purged};
 use crate::host::WorkingCopyHost;
-use crate::{parallel, private_files};
+use crate::{parallel, permissions};
 
 /// How many small files are read from the node cache in one call.
 const BATCH_FILES: usize = 48;
@@ -144,7 +144,7 @@ impl<'a> ContentStore<'a> {
 
     /// Closes the local contents to the users who may not read a file with these permissions.
     pub(crate) fn keep_as_private_as(&self, permissions: (u32, u32)) -> Result<()> {
-        private_files::close_for_copy(self.folder(), permissions)
+        permissions::close_for_copy(self.folder(), permissions)
     }
 
     /// Stores a content locally. The content is durable once [`Self::sync`] has returned.
@@ -255,7 +255,7 @@ impl<'a> ContentStore<'a> {
         self.prepare(disk)?;
         let staged = self.stage_all(disk, &[file])?;
         // The working file may have been a private one.
-        private_files::narrow(&staged[0], 0o700)?;
+        permissions::narrow(&staged[0], 0o700)?;
         disk.sync_staged(&staged, SyncMethod::EachFile)?;
         move_to_displaced(disk, base, commit, path, &staged[0])
     }

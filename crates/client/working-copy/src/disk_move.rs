@@ -12,10 +12,10 @@ use trunkline_model::{FileEntry, Mode, RepoPath, Seq};
 use crate::contents::{ContentStore, OVERWRITTEN, move_to_displaced};
 use crate::disk::{Disk, DiskEntry, SyncMethod, folders_above};
 use crate::error::{Error, Result};
-use crate::files::{FileEdit, FileList};
+use crate::files::{FileEdit, FileList, new_file};
 use crate::hash_cache::Rechunker;
 use crate::private_files::PrivateFolders;
-use crate::staging::{Slot, Staging, new_file};
+use crate::staging::{Slot, Staging};
 use crate::state::DiskMove;
 use crate::{held_open, parallel};
 

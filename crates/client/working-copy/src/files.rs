@@ -132,3 +132,8 @@ pub(crate) fn aside_name(
 pub(crate) fn is_aside_name(path: &RepoPath) -> bool {
     path.as_bytes().array_windows().any(|window| window == b"~local")
 }
+
+/// The file that a step writes. A submodule link is only a folder.
+pub(crate) fn new_file(step: &FileEdit) -> Option<FileEntry> {
+    step.new.filter(|file| file.mode != Mode::Gitlink)
+}

@@ -15,24 +15,32 @@
 //! | Modules | Job |
 //! |---|---|
 //! | `working_copy` | The commands: commit, land, save and take drafts, pull, resolve and release |
-//! | `disk_move` | Moves the working files from one tree to another |
-//! | `scan`, `merge`, `renames`, `lineage`, `patch` | Compare the working files with a tree, and files with each other |
+//! | `work_merger`, `draft_records` | Merge the files of a replay; keep a draft's record with its commit |
+//! | `attributes`, `ancestry` | Apply `.gitattributes`; find a commit's earlier versions in the log |
+//! | `trees` | Reads the base and the tip |
+//! | `disk_move`, `storing` | Move the working files from one tree to another; copy them into the store |
+//! | `scan`, `lineage` | Compare the working files with a tree; follow a file through lands |
 //! | `held_open` | Replaced files that a program may still write to |
 //! | `staging` | The new files of a move, and the record of which steps were made |
+//! | `private_files` | The permissions that a replaced file passes on |
 //! | `left_out` | The purged files whose absence is no edit |
 //! | `checked_files` | The files that a release may remove |
 //! | `ignores`, `hash_cache` | Which files a scan looks at, and which it need not read again |
 //! | `state` | The operation log and the rest of `.trunkline`, with the formats of earlier releases |
 //! | `work` | Commits, edits and conflicts as plain values, and their replay on a base |
 //! | `git_guard` | Keeps Git from acting on the working copy |
+//! | `merge`, `mix_up`, `renames`, `patch` | Compare and merge files |
 //! | `contents`, `lock` | File contents that have not landed; the lock that each command holds |
-//! | `disk`, `host`, `mount_table`, `open_folder` | The local file system, and everything outside the working copy |
+//! | `disk`, `host`, `mount_table`, `open_folder`, `permissions` | The local file system, and everything outside the working copy |
 //! | `files`, `parallel`, `error`, `limits` | Plain data and helpers |
 
+mod ancestry;
+mod attributes;
 mod checked_files;
 mod contents;
 mod disk;
 mod disk_move;
+mod draft_records;
 mod error;
 mod files;
 mod git_guard;
@@ -51,14 +59,19 @@ mod mount_table;
 mod open_folder;
 mod parallel;
 mod patch;
+mod permissions;
 mod private_files;
 mod renames;
 mod scan;
 mod staging;
 mod state;
+mod storing;
+mod trees;
 mod work;
+mod work_merger;
 mod working_copy;
 
+pub use attributes::unobeyed_attributes;
 pub use checked_files::CheckedFiles;
 pub use contents::ContentStore;
 pub use disk::{STATE_FOLDER, SYNC_ATTRIBUTE};
@@ -84,5 +97,4 @@ pub use working_copy::{
     MarkerPolicy, PowerCutRecovery, PullOutcome, SaveOptions, SaveOutcome, WorkingCopy,
     WorkingCopyStatus, boot_id, find_root, has_unlanded_work, mark_as_overlay,
     mark_conflicts_reported, mark_unsynced, mark_untrusted, reattach, substitute_lost_layers,
-    unobeyed_attributes,
 };

@@ -6,22 +6,22 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::fs;
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
-use std::path::Path;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
 use trunkline_model::RepoPath;
 
+use crate::contents::ContentStore;
 use crate::disk::{Disk, folders_above, write_durably};
 use crate::error::{Result, WithPath};
-use crate::files::FileEdit;
+use crate::files::{FileEdit, new_file};
 use crate::parallel;
-use crate::staging::{Staging, new_file};
+use crate::permissions::{READ_BY_OTHERS, bits_in_group, narrow};
 use crate::state::file::{encode, read_cache};
 
 /// Holds the permissions of the private files that commands have removed.
 const REMOVED_FILE: &str = "private-files";
 const REMOVED_FOLDERS_FILE: &str = "private-folders";
-const READ_BY_OTHERS: u32 = 0o044;
 const ENTERED_BY_OTHERS: u32 = 0o011;
 
 /// The permissions of the private folders that commands may have removed.
@@ -66,17 +66,24 @@ impl PrivateFolders {
     }
 }
 
-/// Narrows the permissions of the steps' new files, which are in their slots.
-pub(crate) fn keep_private(staging: Staging<'_>, steps: &[&FileEdit]) -> Result<()> {
-    let (record, sample) = (staging.disk.state_folder().join(REMOVED_FILE), staging.closed_file());
-    let usual = sample.metadata().at(&sample)?;
+/// Narrows the permissions of the steps' new files, each of which is in its `slot`. The file `sample` lies
+/// beside the slots, and has the permissions that a new file usually gets.
+pub(crate) fn keep_private(
+    disk: &Disk,
+    contents: &ContentStore<'_>,
+    steps: &[&FileEdit],
+    sample: &Path,
+    slot: impl Fn(&FileEdit) -> PathBuf,
+) -> Result<()> {
+    let record = disk.state_folder().join(REMOVED_FILE);
+    let usual = sample.metadata().at(sample)?;
     let is_private = |bits: &u32| usual.mode() & !bits & READ_BY_OTHERS != 0;
     let found = parallel::map(steps, 64, |step| {
-        Ok(staging.disk.permissions(&step.path)?.map(|it| bits_in_group(it, usual.gid())))
+        Ok(disk.permissions(&step.path)?.map(|it| bits_in_group(it, usual.gid())))
     })?;
 
     let slots = sample.parent().expect("the file is beside the slots");
-    let folders = PrivateFolders::record(staging.disk, steps, &slots.metadata().at(slots)?)?;
+    let folders = PrivateFolders::record(disk, steps, &slots.metadata().at(slots)?)?;
     let written = steps.iter().filter(|step| step.old.is_none()).map(|step| &step.path);
     let receiving = folders_above(written);
 
@@ -92,7 +99,7 @@ pub(crate) fn keep_private(staging: Staging<'_>, steps: &[&FileEdit]) -> Result<
         // The user's work may be on its way out of a private folder.
         let closed =
             folders.closed_classes(step.path.parents().filter(|it| !receiving.contains(it)));
-        let is_leaving = closed != 0 && staging.contents.is_local(&old);
+        let is_leaving = closed != 0 && contents.is_local(&old);
         let bits = if is_leaving { bits & !closed } else { bits };
         if step.new.is_none() && is_private(&bits) {
             by_content.insert(old.content, bits);
@@ -110,53 +117,12 @@ pub(crate) fn keep_private(staging: Staging<'_>, steps: &[&FileEdit]) -> Result<
         let inherited = || {
             let known = removed.get(&step.path).or(by_content.get(&file.content));
             let known = known.or(by_name.get(&step.path.name())).copied();
-            known.or(narrowest.filter(|_| staging.contents.is_local(&file)))
+            known.or(narrowest.filter(|_| contents.is_local(&file)))
         };
         if let Some(bits) = bits.or_else(inherited).filter(is_private) {
             // Whoever may read a file may also run it.
-            narrow(&staging.slot(step), 0o700 | bits | (bits & READ_BY_OTHERS) >> 2)?;
+            narrow(&slot(step), 0o700 | bits | (bits & READ_BY_OTHERS) >> 2)?;
         }
     }
     Ok(())
-}
-
-/// The bits with which a file of `new_group` is open to no more users than one with these permissions.
-fn bits_in_group((bits, group): (u32, u32), new_group: u32) -> u32 {
-    if group == new_group { bits } else { bits & (0o707 | (bits & 0o007) << 3) }
-}
-
-/// Closes `folder` to the users who may not read a file with these `permissions`, before it gets a
-/// copy of that file.
-pub(crate) fn close_for_copy(folder: &Path, permissions: (u32, u32)) -> Result<()> {
-    if permissions.0 & READ_BY_OTHERS == READ_BY_OTHERS {
-        return Ok(());
-    }
-    let bits = bits_in_group(permissions, folder.metadata().at(folder)?.gid());
-    let denied = [0o070, 0o007].into_iter().filter(|class| bits & class & READ_BY_OTHERS == 0);
-    match denied.sum::<u32>() {
-        0 => Ok(()),
-        denied => narrow(folder, !denied),
-    }
-}
-
-/// Takes away the rights that are not `allowed`. A symlink has none of its own.
-pub(crate) fn narrow(path: &Path, allowed: u32) -> Result<()> {
-    let found = path.symlink_metadata().at(path)?;
-    let bits = found.permissions().mode() & 0o7777;
-    if found.is_symlink() || bits & allowed == bits {
-        return Ok(());
-    }
-    fs::set_permissions(path, PermissionsExt::from_mode(bits & allowed)).at(path)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::bits_in_group;
-
-    #[test]
-    fn another_group_gets_only_the_rights_of_everybody() {
-        assert_eq!(bits_in_group((0o640, 7), 7), 0o640);
-        assert_eq!(bits_in_group((0o640, 7), 8), 0o600);
-        assert_eq!(bits_in_group((0o664, 7), 8), 0o644);
-    }
 }

@@ -16,7 +16,7 @@ use trunkline_model::{FileEntry, Mode, ObjectId, codec, identify_content};
 use crate::contents::ContentStore;
 use crate::disk::{Disk, SyncMethod, slot_folder, sync_path};
 use crate::error::{Result, WithPath};
-use crate::files::FileEdit;
+use crate::files::{FileEdit, new_file};
 use crate::hash_cache::Rechunker;
 use crate::{parallel, private_files};
 
@@ -76,7 +76,13 @@ impl Staging<'_> {
             fs::rename(file, slot).at(slot)?;
         }
         File::create(folder.join(INTACT_MARKER)).at(&folder)?;
-        private_files::keep_private(self, steps)?;
+        private_files::keep_private(
+            self.disk,
+            self.contents,
+            steps,
+            &self.closed_file(),
+            |step| self.slot(step),
+        )?;
         self.disk.sync_staged(&slots, self.disk.sync_method_for(steps.len()))?;
         sync_path(&folder).and_then(|()| sync_path(&self.disk.state_folder()))
     }
@@ -159,11 +165,6 @@ impl Staging<'_> {
     fn folder(self) -> PathBuf {
         slot_folder(&self.disk.state_folder(), self.operation)
     }
-}
-
-/// The file that a step writes. A submodule link is only a folder.
-pub(crate) fn new_file(step: &FileEdit) -> Option<FileEntry> {
-    step.new.filter(|file| file.mode != Mode::Gitlink)
 }
 
 /// Gives `None` if nothing is in the slot, and `Some(None)` if something other than a file is.

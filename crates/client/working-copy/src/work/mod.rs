@@ -7,6 +7,7 @@
 //!
 //! Nothing in this module reads the disk or asks the trunk.
 
+mod file_merge;
 mod replay;
 mod rewrite;
 mod taken_back;
@@ -20,9 +21,8 @@ use trunkline_protocol::{Authorship, NewChangeset};
 use crate::error::Result;
 use crate::files::{FileEdit, FileList};
 
-pub(crate) use self::replay::{
-    Departures, FileMerge, NamedFile, Renames, TrunkMoves, rename_sources, renames_among,
-};
+pub(crate) use self::file_merge::{FileMerge, NamedFile};
+pub(crate) use self::replay::{Departures, TrunkMoves, renames_among};
 pub(crate) use self::rewrite::{Outcomes, fold};
 
 /// A marker quotes at most this many characters of a message.
@@ -30,6 +30,9 @@ const LABEL_SUBJECT_CHARS_MAX: usize = 60;
 
 /// The edits of one commit, or some uncommitted edits.
 pub(crate) type Layer = BTreeMap<RepoPath, Edit>;
+
+/// The new name of each file that has been renamed, by its old name.
+pub(crate) type Renames = BTreeMap<RepoPath, RepoPath>;
 
 /// What a layer does to one path.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Encode, Decode)]
@@ -209,6 +212,19 @@ pub(crate) fn changed_files(layer: &Layer) -> ChangedFiles {
     ChangedFiles::new(layer.iter().map(|(path, edit)| (as_change((path, edit)), edit.old)))
 }
 
+/// The old name of each file that the layer renames, by its new name. Further copies of one deleted
+/// file are no renames.
+pub(crate) fn rename_sources(layer: &Layer) -> Renames {
+    let mut used = BTreeSet::new();
+    let source_of = |(to, edit): (&RepoPath, &Edit)| {
+        let from = edit.copied_from.as_ref().filter(|_| edit.old.is_none())?;
+        let source =
+            layer.get(from).filter(|source| source.old.is_some() && source.new.is_none())?;
+        (source.conflict.is_none() && used.insert(from.clone())).then(|| (to.clone(), from.clone()))
+    };
+    layer.iter().filter_map(source_of).collect()
+}
+
 impl Commit {
     pub(crate) fn new(change_id: ChangeId, message: &str, edits: Layer) -> Self {
         Commit {
@@ -219,6 +235,13 @@ impl Commit {
             git_commit: None,
             may_lack_renames: false,
         }
+    }
+
+    /// What the commit does to the tree below it, without the edits that conflict or wait.
+    pub(crate) fn plain_edits(&self) -> Vec<FileEdit> {
+        let mut edits = file_edits(&self.edits);
+        edits.retain(|edit| self.edits[&edit.path].is_plain());
+        edits
     }
 
     /// The commit as the trunk would take it, without the edits that conflict or wait.

@@ -6,16 +6,17 @@
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use trunkline_model::{ChangedFiles, FileEntry, Mode, RepoPath};
+use trunkline_model::{FileEntry, Mode, RepoPath};
 
+use super::file_merge::shown_conflict;
 use super::taken_back::TakenBack;
-use super::{Conflict, ConflictCause, Edit, FailedMerge, Layer, Tree, Work, changed_files};
+use super::{
+    Conflict, ConflictCause, Edit, FailedMerge, FileMerge, Layer, Renames, Tree, Work,
+    changed_files, rename_sources,
+};
 use crate::error::Result;
 use crate::files::{FileList, aside_name};
 use crate::merge::{Merged, Versions};
-
-/// The new name of each file that has been renamed, by its old name.
-pub(crate) type Renames = BTreeMap<RepoPath, RepoPath>;
 
 /// The files that have left their names, each with its new name unless it is gone.
 pub(crate) type Departures = BTreeMap<RepoPath, Option<RepoPath>>;
@@ -31,26 +32,6 @@ pub(crate) struct TrunkMoves {
     pub(crate) stranded: BTreeSet<RepoPath>,
     /// This many of the lowest layers use the new base's names already.
     pub(crate) layers_in_place: usize,
-}
-
-/// A path, and the file that one side has there.
-pub(crate) type NamedFile<'a> = (&'a RepoPath, Option<FileEntry>);
-
-/// Merges file contents. `label` names our side in conflict markers.
-pub(crate) trait FileMerge {
-    fn merge(&self, path: &RepoPath, versions: Versions, label: &str) -> Result<Merged>;
-
-    /// Merges as plain text, whatever the file's attributes are. The result is only for comparing.
-    fn trial_merge(&self, versions: Versions) -> Result<Merged>;
-
-    /// Makes one conflict of the whole file. One side lacks it, or has another file of that name.
-    fn oppose(&self, path: &RepoPath, versions: Versions, label: &str) -> Result<Merged>;
-
-    /// Whether the contents show that `new` is `old` under another name.
-    fn is_renamed(&self, old: NamedFile<'_>, new: NamedFile<'_>) -> bool;
-
-    /// Whether the contents suggest that the edit has put another file in the place of the old one.
-    fn is_mixed_up(&self, changed: &ChangedFiles, path: &RepoPath) -> Result<bool>;
 }
 
 struct Replay<'a> {
@@ -456,30 +437,6 @@ fn with_merged_mode(edit: &Edit, theirs: Option<FileEntry>) -> Option<FileEntry>
         }
         _ => edit.new,
     }
-}
-
-/// What the working file holds after a merge has failed, and why.
-pub(super) fn shown_conflict(
-    merged: Merged,
-    ours: Option<FileEntry>,
-) -> (Option<FileEntry>, ConflictCause) {
-    match merged {
-        Merged::Markers(file) => (Some(file), ConflictCause::Markers),
-        Merged::Clean(_) | Merged::Impossible => (ours, ConflictCause::Unconfirmed),
-    }
-}
-
-/// The old name of each file that the layer renames, by its new name. Further copies of one deleted
-/// file are no renames.
-pub(crate) fn rename_sources(layer: &Layer) -> Renames {
-    let mut used = BTreeSet::new();
-    let source_of = |(to, edit): (&RepoPath, &Edit)| {
-        let from = edit.copied_from.as_ref().filter(|_| edit.old.is_none())?;
-        let source =
-            layer.get(from).filter(|source| source.old.is_some() && source.new.is_none())?;
-        (source.conflict.is_none() && used.insert(from.clone())).then(|| (to.clone(), from.clone()))
-    };
-    layer.iter().filter_map(source_of).collect()
 }
 
 /// The departures that have a new name.

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use trunkline_model::{FileChange, FileEntry, RepoPath, Selection};
 
-use super::replay::{rename_sources, shown_conflict};
-use super::{ConflictCause, Edit, FileMerge, Layer, Renames, Tree, Work};
+use super::file_merge::shown_conflict;
+use super::{ConflictCause, Edit, FileMerge, Layer, Renames, Tree, Work, rename_sources};
 use crate::error::Result;
 use crate::files::FileList;
 use crate::merge::{Merged, Versions};

@@ -77,7 +77,7 @@ impl WorkingCopy<'_> {
             paths = self.select_unedited(&steps)?;
         }
         self.refuse_ignored_files_at(&steps, &paths)?;
-        self.note_taken_from_cluster(steps.iter().filter_map(|step| step.new))?;
+        self.attribute_rules().note_taken_from_cluster(steps.iter().filter_map(|step| step.new))?;
         // With the renames known, later edits under an old name move to the new name.
         let mut work = Work { edits: layer_of(steps), ..Work::default() };
         self.record_renames(&mut work.edits);
@@ -118,7 +118,7 @@ impl WorkingCopy<'_> {
     /// Fails if a step would change a file that the tip lacks. Such a file is an ignored one, since
     /// the steps' paths have no edits.
     fn refuse_ignored_files_at(&self, steps: &[FileEdit], paths: &Selection) -> Result<()> {
-        let (tip, mut in_the_way) = (self.tip(paths)?, Vec::<RepoPath>::new());
+        let (tip, mut in_the_way) = (self.trees().tip(paths)?, Vec::<RepoPath>::new());
         for step in steps.iter().filter(|step| tip.get(&step.path).is_none()) {
             let file = self.disk.file(&step.path)?;
             in_the_way.extend((file.is_some() && file != step.new).then(|| step.path.clone()));

@@ -113,7 +113,7 @@ impl<'a> WorkingCopy<'a> {
         let selected = self.unmoved.iter().filter(|(path, _)| selection.covers(path));
         let changes = selected.map(|(path, file)| FileChange { path: path.clone(), file: *file });
         edits.retain(|edit| !self.unmoved.contains_key(&edit.path));
-        edits.extend(self.tip(&self.unmoved.keys().cloned().collect())?.edits_by(changes));
+        edits.extend(self.trees().tip(&self.unmoved.keys().cloned().collect())?.edits_by(changes));
         edits.sort_unstable_by(|left, right| left.path.cmp(&right.path));
         Ok(())
     }

@@ -118,9 +118,7 @@ impl WorkingCopy<'_> {
     /// What the local commit at `index` does to the tree below it, apart from its conflicts.
     pub fn edits_of(&self, index: usize) -> Result<Vec<FileEdit>> {
         let commit = self.state.view.work.stack.get(index).ok_or(Error::NoCommit)?;
-        let mut edits = file_edits(&commit.edits);
-        edits.retain(|edit| commit.edits[&edit.path].is_plain());
-        Ok(edits)
+        Ok(commit.plain_edits())
     }
 
     /// Takes the newest commit off the stack. Its changes stay in the files, as edits.
@@ -166,7 +164,7 @@ impl WorkingCopy<'_> {
         if !marked.is_empty() {
             return Err(Error::Unresolved(marked, None));
         }
-        self.refuse_unconverted_edits(&edits, &transaction.after.work)?;
+        self.attribute_rules().refuse_unconverted_edits(&edits, &transaction.after.work)?;
         Ok((transaction, taken))
     }
 

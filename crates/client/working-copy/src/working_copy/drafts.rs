@@ -98,7 +98,7 @@ impl WorkingCopy<'_> {
                 return Err(Error::Abandoned(*version));
             }
         }
-        self.prefetch_attributes();
+        self.attribute_rules().prefetch_attributes();
         let (amended_count, left_out_count) = self.commit_for_save(options)?;
         self.select_committed_paths()?;
         self.record_missed_renames()?;
@@ -110,7 +110,7 @@ impl WorkingCopy<'_> {
                 (true, None) => Error::NoCommit,
             });
         }
-        self.refuse_unconverted_commits()?;
+        self.attribute_rules().refuse_unconverted_commits()?;
         let versions = self.upload_and_save(&stack, &replaces)?;
         let drafts = Vec::from_iter(stack.into_iter().zip(versions));
         self.record_versions(&drafts);
@@ -302,7 +302,7 @@ impl WorkingCopy<'_> {
         let changes = drafts.iter().flat_map(|(commit, _)| commit.changes.iter());
         let files = changes.filter_map(|change| change.file);
         self.contents.copy_from_cluster(&self.disk, files.clone())?;
-        self.note_taken_from_cluster(files)?;
+        self.attribute_rules().note_taken_from_cluster(files)?;
 
         let mut transaction =
             if base == self.origin().base { self.begin()? } else { self.begin_moving_to(base)? };
@@ -340,7 +340,7 @@ impl WorkingCopy<'_> {
         let ancestors = changes().filter_map(|change| old_files.get(&change.path));
         let files = || changes().filter_map(|change| change.file);
         self.contents.copy_from_cluster(&self.disk, files().chain(ancestors))?;
-        self.note_taken_from_cluster(files())?;
+        self.attribute_rules().note_taken_from_cluster(files())?;
 
         let mut moving = work_of(drafts);
         moving.anchor(&old_files);
@@ -348,7 +348,7 @@ impl WorkingCopy<'_> {
         let mut transaction = self.begin()?;
         moving.rename(&renames, &self.work_merger(&transaction))?;
         // Another file may have taken a name. The replay of a lower draft has settled that for its paths.
-        let (tip, settled) = (self.tip(&paths)?, transaction.after.work.paths());
+        let (tip, settled) = (self.trees().tip(&paths)?, transaction.after.work.paths());
         let mut contested = moving.changed_base_paths();
         let in_base =
             FileList::of_manifest(self.host.manifest(parent_base, Seq::ZERO, &paths)?.items);
@@ -377,7 +377,7 @@ impl WorkingCopy<'_> {
         (parent, parent_base): (VersionNumber, Seq),
         old_files: &FileList,
     ) -> Result<Renames> {
-        let (tip, base) = (self.tip(own)?, self.origin().base);
+        let (tip, base) = (self.trees().tip(own)?, self.origin().base);
         let absent = || own.paths().iter().filter(|path| tip.get(path).is_none());
         let gone = || absent().filter(|path| old_files.get(path).is_some());
         let names = Lineage::new(&self.contents).later_names(
@@ -405,7 +405,7 @@ impl WorkingCopy<'_> {
         self.finish_resolving()?;
         let older =
             self.host.manifest_between(Revision::Draft(parent), Revision::EMPTY, &others)?;
-        let (older, tip) = (FileList::of_manifest(older.items), self.tip(&others)?);
+        let (older, tip) = (FileList::of_manifest(older.items), self.trees().tip(&others)?);
         names.retain(|_, to| older.get(to).is_none() && tip.get(to).is_some());
         Ok(names)
     }

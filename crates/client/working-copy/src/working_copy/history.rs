@@ -143,14 +143,15 @@ impl WorkingCopy<'_> {
                     self.host.manifest_with_purged(base, Revision::EMPTY, &selection)?.items,
                 )
             }
-            Some(LocalWriter::Layer) => FileList::clone(&*self.base(&selection)?),
+            Some(LocalWriter::Layer) => FileList::clone(&*self.trees().base(&selection)?),
             Some(LocalWriter::Commit(index)) => {
                 let changes = self.state.stack[..=*index].iter().flat_map(|it| it.changes.iter());
-                FileList::clone(&*self.base(&selection)?).with(net_changes(changes))
+                FileList::clone(&*self.trees().base(&selection)?).with(net_changes(changes))
             }
-            Some(LocalWriter::Uncommitted) => {
-                self.tip(&selection)?.with(self.edits(&selection)?.iter().map(FileEdit::outcome))
-            }
+            Some(LocalWriter::Uncommitted) => self
+                .trees()
+                .tip(&selection)?
+                .with(self.edits(&selection)?.iter().map(FileEdit::outcome)),
         })
     }
 }

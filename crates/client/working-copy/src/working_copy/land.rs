@@ -56,7 +56,7 @@ impl WorkingCopy<'_> {
             return Err(Error::Abandoned(*version));
         }
         if let Some(message) = message {
-            self.prefetch_attributes();
+            self.attribute_rules().prefetch_attributes();
             self.commit_edits(message, &Selection::everything())?;
         }
         if self.state.stack.is_empty() {
@@ -91,7 +91,7 @@ impl WorkingCopy<'_> {
         // An unanswered land cannot be undone. If the trunk cannot be reached at all, it is better to
         // find out before that.
         self.host.head(self.state.head.origin.base, Freshness::Known)?;
-        self.refuse_unconverted_commits()?;
+        self.attribute_rules().refuse_unconverted_commits()?;
         self.save_amended_drafts()?;
         self.note_sent_messages(message);
         let seq = self.upload_and_send(&conditions)?;

@@ -11,9 +11,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use trunkline_model::{Change, ChangeId, Changes, Mode, RepoPath, Seq};
 
 use super::WorkingCopy;
-use super::ancestry::{Ancestor, CommitLog, LoggedVersion};
 use super::commit::new_change_id;
 use super::transaction::Transaction;
+use crate::ancestry::{Ancestor, CommitLog, LoggedVersion};
 use crate::error::Result;
 use crate::files::FileList;
 use crate::host::edits_between;
@@ -91,8 +91,10 @@ impl WorkingCopy<'_> {
                 _ if is_own_land => self.landed_on(base, outcomes_of(&landed), seq)?,
                 _ if landed.is_empty() => Outcomes::new(),
                 _ => {
-                    let (log, files) =
-                        (self.commit_log(&commit.change_id, 0)?, outcomes_of(&landed));
+                    let (log, files) = (
+                        CommitLog::read(self.trees(), &commit.change_id, 0)?,
+                        outcomes_of(&landed),
+                    );
                     let ancestors = log.ancestors_of(LoggedVersion { base, commit: local.clone() });
                     let was_sent = |version: &LoggedVersion| {
                         let (digest, mut saves) =
@@ -141,8 +143,11 @@ impl WorkingCopy<'_> {
             let id = &commit.change_id;
             let Some(seq) = self.host.find_change(id)?.filter(|seq| *seq <= to) else { continue };
             let landed = outcomes_of(&self.host.changes(seq)?);
-            let mut maybe_withdrawn =
-                self.maybe_withdrawn(&self.commit_log(id, 0)?, commit, landed.clone())?;
+            let mut maybe_withdrawn = self.maybe_withdrawn(
+                &CommitLog::read(self.trees(), id, 0)?,
+                commit,
+                landed.clone(),
+            )?;
             maybe_withdrawn.retain(|path| self.origin().selection.covers(path));
             lands.insert(id.clone(), Land { seq, landed, maybe_withdrawn, ..Land::default() });
         }
@@ -167,7 +172,7 @@ impl WorkingCopy<'_> {
             let Some(landed) = landed.get(path).filter(|_| earlier.is_plain()) else { continue };
             let is_within = |outer| -> Result<bool> {
                 let versions = Versions { ancestor: earlier.old, ours: earlier.new, theirs: outer };
-                Ok(self.merger().merge_preferring_ours(versions)? == outer)
+                Ok(self.trees().merger().merge_preferring_ours(versions)? == outer)
             };
             let now = present.edits.get(path).map_or(earlier.old, |edit| edit.new);
             paths.extend((!is_within(now)? && is_within(*landed)?).then(|| path.clone()));
@@ -240,7 +245,9 @@ impl WorkingCopy<'_> {
             for edit in edits_between(self.host, written_on, base, &paths)? {
                 let Some(ours) = saved.remove(&edit.path) else { continue };
                 let versions = Versions { ancestor: edit.old, ours, theirs: edit.new };
-                if let Merged::Clean(file) = self.merger().merge(versions, Labels::default)? {
+                if let Merged::Clean(file) =
+                    self.trees().merger().merge(versions, Labels::default)?
+                {
                     saved.insert(edit.path, file);
                 }
             }

@@ -122,7 +122,7 @@ impl WorkingCopy<'_> {
     fn shows_old_base(&self, mount_move: &MountMove) -> bool {
         let Ok(touched) = self.touched_in_mount() else { return false };
         let near = || mount_move.changes.iter().filter(|change| touched.overlaps(&change.path));
-        let shown = self.base(&near().map(|change| change.path.clone()).collect());
+        let shown = self.trees().base(&near().map(|change| change.path.clone()).collect());
         shown.is_ok_and(|shown| near().any(|change| shown.get(&change.path) != change.file))
     }
 
@@ -249,7 +249,7 @@ impl WorkingCopy<'_> {
         late_edits.retain(waits);
         // A later command may remove the rule while the file is away.
         let untracked = late_edits.iter().filter(|edit| edit.old.is_none()).map(|edit| &edit.path);
-        let (hidden, _) = self.ignored_among(untracked).unwrap_or_default();
+        let (hidden, _) = self.trees().ignored_among(untracked).unwrap_or_default();
         self.state.head.formerly_ignored.extend(hidden);
         self.just_set_aside.extend(late_edits.into_iter().map(|edit| edit.path));
         self.append(Command::LateEdits, transaction)
@@ -293,7 +293,7 @@ impl WorkingCopy<'_> {
     /// Completes the work of a converted state, which does not name the files that it replaces.
     pub(super) fn anchor(&mut self) -> Result<()> {
         if self.state.view.lacks_old_files && !self.state.head.has_lost_base {
-            let base = self.base_at(&self.state.view.work.paths())?;
+            let base = self.trees().base_at(&self.state.view.work.paths())?;
             self.state.view.work.anchor(&base);
             self.state.view.work.edits.retain(|_, edit| edit.old != edit.new);
             self.state.view.lacks_old_files = false;

@@ -222,7 +222,7 @@ impl WorkingCopy<'_> {
     pub fn pull_from_lost_base(&mut self, trunk: TrunkId) -> Result<PullOutcome> {
         let lost_seq = self.state.head.origin.base;
         let is_movable = self.state.can_leave_lost_base();
-        let Some(old_base) = self.listed_base()?.filter(|_| is_movable) else {
+        let Some(old_base) = self.trees().listed_base()?.filter(|_| is_movable) else {
             return Err(Error::BaseNotOnTrunk(lost_seq, self.displaced()));
         };
         let chosen =

@@ -83,7 +83,8 @@ impl WorkingCopy<'_> {
     /// them, which their rules may not match.
     pub(super) fn note_ignored_files_moving(&mut self, path: &RepoPath, aside: &RepoPath) {
         let find = || -> Result<Vec<RepoPath>> {
-            let counted = self.files_within(vec![path.clone()], Some(&mut self.ignores()))?;
+            let counted =
+                self.files_within(vec![path.clone()], Some(&mut self.trees().ignores()))?;
             let all = self.files_within(vec![path.clone()], None)?;
             all.difference(&counted).map(|file| Ok(file.moved_with(path, aside)?)).collect()
         };
@@ -121,7 +122,8 @@ impl WorkingCopy<'_> {
     /// any of the ignore rules outside those paths have changed.
     pub(super) fn selected_changes(&self, to: Seq) -> Result<(Manifest, bool)> {
         let origin = self.state.head.origin.clone();
-        let (selection, mut outer_paths) = (&origin.selection, self.ignores().outer_paths());
+        let (selection, mut outer_paths) =
+            (&origin.selection, self.trees().ignores().outer_paths());
         let asked = selection.paths().iter().chain(&outer_paths).cloned().collect();
         let mut manifest = self.host.manifest(to, origin.base, &asked)?;
         origin.check_base(manifest.since_id)?;
@@ -142,7 +144,7 @@ impl WorkingCopy<'_> {
         let mut rules = Ignores::new(&self.disk, &self.state.head.origin, Some(self.host));
         let mut files = self.files_within(noted, Some(&mut rules))?;
         if !files.is_empty() {
-            let tip = self.base_at(&files)?.with(self.state.stack_changes());
+            let tip = self.trees().base_at(&files)?.with(self.state.stack_changes());
             files.retain(|path| tip.get(path).is_none());
         }
         Ok(files)

@@ -2,13 +2,10 @@
 //!
 //! Each submodule adds one group of commands to [`WorkingCopy`].
 
-mod ancestry;
-mod attributes;
 mod backout;
 mod blocked_move;
 mod commit;
 mod conflicts;
-mod draft_records;
 mod drafts;
 mod history;
 mod ignored_in_the_way;
@@ -17,13 +14,10 @@ mod landed;
 mod late_edits;
 mod lost_base;
 mod lost_rules;
-mod merging;
 mod overlay_copy;
 mod power_cut;
 mod pull;
 mod release;
-mod round_trip;
-mod storing;
 mod tracking;
 mod transaction;
 mod undo;
@@ -36,6 +30,7 @@ use std::sync::{Arc, OnceLock};
 use trunkline_model::{FileEntry, RepoPath, Selection, Seq, TrunkId};
 use trunkline_protocol::NewChangeset;
 
+use crate::attributes::AttributeRules;
 use crate::contents::{ContentStore, displaced_folder, sole_copy_folders};
 use crate::disk::{Disk, STATE_FOLDER};
 use crate::error::{Error, Result, display_path};
@@ -45,13 +40,12 @@ use crate::held_open;
 use crate::host::{ChangedPaths, WorkingCopyHost};
 use crate::ignores::Ignores;
 use crate::lock::WorkingCopyLock;
-use crate::merge::Merger;
 use crate::renames;
 use crate::scan::{Differences, compare};
 use crate::state::{LandStatus, Layout, Origin, State};
+use crate::trees::Trees;
 use crate::work::{Outcomes, short_id};
 
-pub use self::attributes::unobeyed_attributes;
 pub use self::conflicts::{ConflictKind, MarkerPolicy, mark_conflicts_reported};
 pub use self::drafts::{DraftStatus, SaveOptions, SaveOutcome};
 pub use self::history::{LineSource, LocalHistory, LocalRevision, LocalWriter};
@@ -312,12 +306,16 @@ impl<'a> WorkingCopy<'a> {
     }
 
     fn differences(&self, selection: &Selection) -> Result<Differences> {
-        self.differences_where(&self.host.touched()?, selection, self.ignores())
+        self.differences_where(&self.host.touched()?, selection, self.trees().ignores())
     }
 
-    fn ignores(&self) -> Ignores<'_> {
-        Ignores::new(&self.disk, &self.state.head.origin, Some(self.host))
-            .hiding(Some(&self.state.head.formerly_ignored))
+    fn trees(&self) -> Trees<'_> {
+        let WorkingCopy { host, disk, contents, state, listed, .. } = self;
+        Trees { host: *host, disk, contents, state, listed }
+    }
+
+    fn attribute_rules(&self) -> AttributeRules<'_> {
+        AttributeRules(self.trees())
     }
 
     fn differences_where(
@@ -326,14 +324,14 @@ impl<'a> WorkingCopy<'a> {
         selection: &Selection,
         ignores: Ignores<'_>,
     ) -> Result<Differences> {
-        let listed = self.listed_base()?;
+        let listed = self.trees().listed_base()?;
         let roots = touched.roots(&self.disk, listed.as_deref().unwrap_or(&FileList::default()))?;
         let roots = self.state.roots_to_scan(&roots);
         // These roots are not cut down to the selection, because a selected path may lie inside a
         // submodule link, and the scan must see the link.
         let near = roots.paths().iter().filter(|root| selection.overlaps(root));
         let near = Selection::from_iter(near.cloned());
-        let base = self.base(&near)?.near(&near);
+        let base = self.trees().base(&near)?.near(&near);
         let roots = intersect(&roots, selection);
         let found = compare(&self.state, &self.disk, base, &roots, ignores, Some(&self.contents));
         let mut found = self.lock.check_not_released().and(found)?;
@@ -350,7 +348,7 @@ impl<'a> WorkingCopy<'a> {
         for change in committed.chain(uncommitted.iter().map(FileEdit::outcome)) {
             changes.insert(change.path.clone(), change);
         }
-        let base = self.base(&changes.keys().cloned().collect())?;
+        let base = self.trees().base(&changes.keys().cloned().collect())?;
         Ok(base.edits_by(changes.into_values()))
     }
 
@@ -398,7 +396,8 @@ impl<'a> WorkingCopy<'a> {
         }
         absent.retain(|path| !self.state.view.tracked.contains(path));
         if !absent.is_empty() {
-            let (base, stack) = (self.base(&absent.clone().into())?, self.state.stack_changes());
+            let (base, stack) =
+                (self.trees().base(&absent.clone().into())?, self.state.stack_changes());
             let is_committed = |path: &RepoPath| stack.iter().any(|it| path.covers(&it.path));
             let is_conflict = |path: &RepoPath| {
                 self.state.view.work.conflicts().into_keys().any(|inner| path.covers(inner))
@@ -412,45 +411,8 @@ impl<'a> WorkingCopy<'a> {
 
     /// The selected files of the base.
     pub fn base_files(&self, selection: &Selection) -> Result<Vec<FileEntry>> {
-        let base = self.base(selection)?;
+        let base = self.trees().base(selection)?;
         Ok(selection.paths().iter().flat_map(|path| base.under(path)).map(|it| it.1).collect())
-    }
-
-    /// The base's files: at least those that are selected.
-    fn base(&self, selection: &Selection) -> Result<Arc<FileList>> {
-        match self.listed_base()? {
-            Some(all) => Ok(all),
-            None if selection.paths().is_empty() => Ok(Arc::default()),
-            None => Ok(Arc::new(FileList::of_manifest(self.host.mounted_files(selection)?))),
-        }
-    }
-
-    /// The base's files: at least those at exactly these paths.
-    fn base_at(&self, paths: &BTreeSet<RepoPath>) -> Result<FileList> {
-        match self.state.head.origin.layout {
-            Layout::Checkout => {
-                self.state.head.base.find(&self.disk.state_folder(), &Vec::from_iter(paths))
-            }
-            Layout::Mount => self.base(&paths.iter().cloned().collect()).map(Arc::unwrap_or_clone),
-        }
-    }
-
-    fn merger(&self) -> Merger<'_> {
-        Merger { disk: &self.disk, contents: &self.contents }
-    }
-
-    /// The tip's files: at least those that are selected.
-    fn tip(&self, selection: &Selection) -> Result<FileList> {
-        Ok(Arc::unwrap_or_clone(self.base(selection)?).with(self.state.stack_changes()))
-    }
-
-    /// All the base's files, if the state lists them.
-    fn listed_base(&self) -> Result<Option<Arc<FileList>>> {
-        if self.origin().layout == Layout::Checkout && self.listed.get().is_none() {
-            let listed = self.state.head.base.load(&self.disk.state_folder())?;
-            self.listed.get_or_init(|| Arc::new(listed));
-        }
-        Ok(self.listed.get().cloned())
     }
 
     /// The renames among uncommitted edits, as a commit of them would record them.

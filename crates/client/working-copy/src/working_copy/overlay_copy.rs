@@ -13,7 +13,7 @@ use rustix::fs::{getxattr, removexattr};
 use trunkline_model::{RepoPath, Selection};
 
 use super::WorkingCopy;
-use super::power_cut::is_marked_unsynced;
+use super::power_cut::{is_known_as_plain, mark_as_plain};
 use crate::OpenFolder;
 use crate::disk::{Disk, STATE_FOLDER};
 use crate::error::{Error, Result, display_path};
@@ -22,8 +22,6 @@ use crate::state::{Layout, State};
 const UPPER_FOLDER: &str = ".trunkline/layers/upper";
 /// An empty file in the state folder.
 const OVERLAY_MARKER: &str = "overlay";
-/// An empty file in the state folder of a checkout whose folder is known to hold all its files itself.
-const PLAIN_MARKER: &str = "plain";
 /// The kernel puts these on an upper folder, and hides them in the mount. `cp -a` and `mv` keep them.
 const UPPER_ATTRIBUTES: [&str; 4] =
     ["trusted.overlay.uuid", "trusted.overlay.impure", "user.overlay.uuid", "user.overlay.impure"];
@@ -77,19 +75,13 @@ pub(super) fn refuse_upper_folder(disk: &Disk, state: &State) -> Result<()> {
 pub(super) fn may_be_upper_folder(disk: &Disk, state: &State) -> bool {
     state.head.origin.layout == Layout::Checkout
         && !disk.is_mounted_overlay()
-        && !disk.state_folder().join(PLAIN_MARKER).exists()
-        && !is_marked_unsynced(disk)
-}
-
-/// If this fails, the next command merely looks for missing files.
-pub(super) fn mark_as_plain(disk: &Disk) {
-    let _ = fs::write(disk.state_folder().join(PLAIN_MARKER), "");
+        && !is_known_as_plain(disk)
 }
 
 impl WorkingCopy<'_> {
     /// Makes a conflict of each tracked file that is missing, and gives those files.
     pub(super) fn question_missing_files(&mut self) -> Result<Vec<RepoPath>> {
-        let tip = self.tip(&Selection::everything())?;
+        let tip = self.trees().tip(&Selection::everything())?;
         let known = self.state.view.work.conflicts();
         let mut missing = Vec::new();
         for (path, _) in tip.under(&RepoPath::root()).iter().filter(|it| !known.contains_key(&it.0))

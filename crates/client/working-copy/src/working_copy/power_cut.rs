@@ -19,7 +19,6 @@ use std::{fs, io};
 use trunkline_model::{Mode, RepoPath, Selection, identify_content};
 
 use super::WorkingCopy;
-use super::overlay_copy::mark_as_plain;
 use super::transaction::Transaction;
 use crate::OpenFolder;
 use crate::disk::{Disk, DiskEntry, STATE_FOLDER, Stat, sync_path};
@@ -34,6 +33,8 @@ use crate::state::Command;
 const MARK: &str = "unsynced";
 /// The marker's target, instead of a boot id, if even synced writes may have been lost.
 const UNTRUSTED: &str = "untrusted";
+/// An empty file in the state folder of a checkout whose folder is known to hold all its files itself.
+const PLAIN_MARKER: &str = "plain";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// A disk keeps or loses whole sectors.
 const SECTOR_BYTES: u64 = 512;
@@ -65,8 +66,18 @@ pub fn mark_untrusted(root: &Path) -> Result<()> {
 }
 
 /// Whether the working copy still has the marker that [`mark_unsynced`] gives a plain checkout.
-pub(super) fn is_marked_unsynced(disk: &Disk) -> bool {
+fn is_marked_unsynced(disk: &Disk) -> bool {
     fs::read_link(disk.state_folder().join(MARK)).is_ok_and(|it| it != Path::new(UNTRUSTED))
+}
+
+/// If this fails, the next command merely looks for missing files.
+pub(super) fn mark_as_plain(disk: &Disk) {
+    let _ = fs::write(disk.state_folder().join(PLAIN_MARKER), "");
+}
+
+/// Whether the folder is known to hold all the checkout's files itself, as an overlay's upper folder does not.
+pub(super) fn is_known_as_plain(disk: &Disk) -> bool {
+    disk.state_folder().join(PLAIN_MARKER).exists() || is_marked_unsynced(disk)
 }
 
 /// Differs after every start of the machine.
@@ -99,7 +110,11 @@ impl WorkingCopy<'_> {
         if is_untrusted {
             // A file may differ although the overlay's upper folder does not have it. An ordinary scan
             // would never look at that file.
-            found = self.differences_where(&ChangedPaths::Anywhere, &everything, self.ignores())?;
+            found = self.differences_where(
+                &ChangedPaths::Anywhere,
+                &everything,
+                self.trees().ignores(),
+            )?;
             let is_unseen =
                 |path: &&RepoPath| edits.binary_search_by(|edit| edit.path.cmp(path)).is_err();
             recovered

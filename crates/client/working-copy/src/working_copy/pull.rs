@@ -334,7 +334,7 @@ impl WorkingCopy<'_> {
         if !work.is_empty() {
             return Err(Error::LocalChanges(work.into_iter().collect()));
         }
-        let base = self.base(&dropped)?;
+        let base = self.trees().base(&dropped)?;
         let files = dropped.paths().iter().flat_map(|path| base.under(path));
         let outgoing =
             files.map(|(path, _)| FileChange { path: path.clone(), file: None }).collect();
@@ -353,7 +353,7 @@ impl WorkingCopy<'_> {
         let mut unseen = folders_above(paths.iter());
         unseen.retain(|folder| !folder.is_root() && !selection.covers(folder));
         if !unseen.is_empty() {
-            let base = self.base(selection)?;
+            let base = self.trees().base(selection)?;
             for folder in unseen.into_iter().filter(|folder| !base.has_folder(folder)) {
                 paths.extend(self.host.is_file(*at, &folder)?.then_some(folder));
             }

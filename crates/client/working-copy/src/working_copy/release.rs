@@ -26,7 +26,7 @@ impl WorkingCopy<'_> {
     }
 
     fn list_files(&self) -> Result<()> {
-        let base = self.listed_base()?.unwrap_or_default();
+        let base = self.trees().listed_base()?.unwrap_or_default();
         let roots = self.host.touched()?.roots(&self.disk, &base)?;
         checked_files::record(&self.disk, &roots, self.state.head.origin.layout).map_err(|error| {
             match error {
@@ -46,7 +46,8 @@ impl WorkingCopy<'_> {
         let nested = self.refuse_nested_repositories(&self.host.touched()?);
         // A `.gitignore` names what a build can make again. The user's own rules hide notes and
         // secrets too, so the files that only they hide count as work here.
-        let (touched, ignores) = (self.host.touched()?, self.ignores().without_global_rules());
+        let (touched, ignores) =
+            (self.host.touched()?, self.trees().ignores().without_global_rules());
         let found = self.differences_where(&touched, &Selection::everything(), ignores)?;
         if self.state.has_unlanded_commits() || !found.is_empty() && self.has_unlanded_work()? {
             return Err(Error::UnlandedWork(self.disk.root_path().to_owned()));
@@ -74,7 +75,7 @@ impl WorkingCopy<'_> {
             true => Err(Error::HoldsGitRepository(self.disk.display_path(folder).join(GIT_FOLDER))),
             false => Ok(()),
         };
-        let base = self.listed_base()?.unwrap_or_default();
+        let base = self.trees().listed_base()?.unwrap_or_default();
         let mut left = touched.roots(&self.disk, &base)?.paths().to_vec();
         // A `.git` folder is touched under its stand-in name, so it lies beside one of these paths.
         folders_above(left.iter()).iter().try_for_each(refuse_git)?;

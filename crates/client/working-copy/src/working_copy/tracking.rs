@@ -21,7 +21,7 @@ impl WorkingCopy<'_> {
     /// were hidden.
     pub fn track(&mut self, selection: &Selection) -> Result<Vec<RepoPath>> {
         let (mut left, mut files) = (selection.paths().to_vec(), Vec::new());
-        let tip = self.tip(selection)?;
+        let tip = self.trees().tip(selection)?;
         while let Some(path) = left.pop() {
             if tip.get(&path).is_some() || self.state.view.tracked.contains(&path) {
                 continue;
@@ -108,8 +108,8 @@ impl WorkingCopy<'_> {
     /// Whether a folder at `path` is ignored and holds no tracked file, so that nothing in it can
     /// count as a change.
     pub fn is_ignored_folder(&self, path: &RepoPath) -> Result<bool> {
-        let is_ignored = self.ignores().is_ignored(path, true)?;
-        Ok(is_ignored && self.tip(&vec![path.clone()].into())?.under(path).is_empty())
+        let is_ignored = self.trees().ignores().is_ignored(path, true)?;
+        Ok(is_ignored && self.trees().tip(&vec![path.clone()].into())?.under(path).is_empty())
     }
 
     /// Those of these files that a rule hides, or all if some rules cannot be fetched.
@@ -118,7 +118,7 @@ impl WorkingCopy<'_> {
         paths: impl Iterator<Item = &'p RepoPath>,
     ) -> Result<Vec<RepoPath>> {
         let paths = Vec::from_iter(paths);
-        let (ignored, lacks_rules) = self.ignored_among(paths.iter().copied())?;
+        let (ignored, lacks_rules) = self.trees().ignored_among(paths.iter().copied())?;
         Ok(if lacks_rules { paths.into_iter().cloned().collect() } else { ignored })
     }
 
@@ -160,19 +160,6 @@ impl WorkingCopy<'_> {
         Ok(())
     }
 
-    /// Those of these files that a rule hides, and whether some rules could not be fetched.
-    pub(super) fn ignored_among<'p>(
-        &self,
-        paths: impl Iterator<Item = &'p RepoPath>,
-    ) -> Result<(Vec<RepoPath>, bool)> {
-        let mut ignores = self.ignores();
-        let mut ignored = Vec::new();
-        for path in paths {
-            ignored.extend(ignores.is_ignored(path, false)?.then(|| path.clone()));
-        }
-        Ok((ignored, ignores.lacks_rules()))
-    }
-
     /// Forgets, in memory, the hidden new files that are gone, so that a later file at such a path is an
     /// ordinary ignored one. During a move, a file may have yet to arrive.
     pub(super) fn forget_missing_new_files(&mut self) {
@@ -209,8 +196,8 @@ impl WorkingCopy<'_> {
         if present.is_empty() {
             return Ok(present);
         }
-        let tip = self.tip(&present.clone().into())?;
+        let tip = self.trees().tip(&present.clone().into())?;
         present.retain(|path| tip.get(path).is_none() && !self.state.view.tracked.contains(path));
-        Ok(self.ignored_among(present.iter())?.0)
+        Ok(self.trees().ignored_among(present.iter())?.0)
     }
 }

@@ -12,21 +12,20 @@ use rustix::io::Errno;
 use trunkline_model::{ContentId, FileChange, FileEntry, Mode, RepoPath, Selection};
 
 use super::WorkingCopy;
-use super::merging::WorkMerger;
 use crate::disk::{DiskEntry, folders_above};
 use crate::disk_move::refuse_inside_other_working_copies;
 use crate::error::{Error, Result, WithPath};
-use crate::files::{FileEdit, FileList, is_aside_name};
+use crate::files::{FileEdit, FileList, is_aside_name, new_file};
 use crate::ignores::is_rules_path;
 use crate::limits::NEW_FILE_BYTES_MAX;
 use crate::scan::Differences;
-use crate::staging::new_file;
 use crate::state::{
     Command, DiskMove, DraftRecords, LandStatus, Layout, LogEntry, MountMove, Operation, State,
     View, state_file_bytes,
 };
 use crate::work::{Edit, Layer, Outcomes, Tree, TrunkMoves, Work, layer_of};
-use crate::{left_out, parallel};
+use crate::work_merger::WorkMerger;
+use crate::{draft_records, left_out, parallel, storing};
 
 /// Most file systems give a file its room in blocks of this size.
 const BLOCK_BYTES: u64 = 4096;
@@ -101,7 +100,7 @@ impl WorkingCopy<'_> {
         let (mut view, force_tracked) = (self.state.view.clone(), self.state.force_tracked());
         let mut paths = view.work.paths();
         paths.extend(edits.iter().map(|edit| edit.path.clone()));
-        let base = self.base(&paths.into_iter().collect())?;
+        let base = self.trees().base(&paths.into_iter().collect())?;
         let shown = view.work.shown(&base);
         let large = BTreeSet::from_iter(large_new_files(&edits).map(|edit| edit.path.clone()));
         let (stored, mut fresh): (Vec<_>, Vec<_>) = edits
@@ -122,6 +121,16 @@ impl WorkingCopy<'_> {
         Ok(Transaction { ignored, ..Transaction::on(view) })
     }
 
+    /// See [`storing::store_contents`].
+    pub(super) fn store_contents(&self, edits: Vec<FileEdit>) -> Result<Vec<FileEdit>> {
+        if edits.is_empty() {
+            return Ok(edits);
+        }
+        let kept = storing::store_contents(&self.disk, &self.contents, &edits)?;
+        self.sync_checkout_if_cheap()?;
+        self.lock.check_not_released().map(|()| kept)
+    }
+
     /// The transaction's bases, which also have the files at `further` paths.
     pub(super) fn bases<'p>(
         &self,
@@ -129,7 +138,7 @@ impl WorkingCopy<'_> {
         further: impl IntoIterator<Item = &'p RepoPath>,
     ) -> Result<Bases> {
         let mut changes = transaction.base_changes.clone();
-        let old = match self.listed_base()? {
+        let old = match self.trees().listed_base()? {
             Some(listed) => listed,
             None => {
                 let mut paths = &transaction.before.work.paths() | &transaction.after.work.paths();
@@ -144,7 +153,7 @@ impl WorkingCopy<'_> {
                     changes.retain(|change| local.overlaps(&change.path));
                 }
                 paths.extend(changes.iter().map(|change| change.path.clone()));
-                self.base(&paths.into_iter().collect())?
+                self.trees().base(&paths.into_iter().collect())?
             }
         };
         let edits = old.edits_by(changes.iter().cloned());
@@ -174,6 +183,11 @@ impl WorkingCopy<'_> {
 
     pub(super) fn touched_in_mount(&self) -> Result<Selection> {
         self.host.touched()?.roots(&self.disk, &FileList::default())
+    }
+
+    pub(super) fn work_merger<'m>(&'m self, transaction: &'m Transaction) -> WorkMerger<'m> {
+        let Transaction { before, after, base_changes, .. } = transaction;
+        WorkMerger::new(self.trees(), before, after, base_changes)
     }
 
     /// Replays the transaction's work on its new base, in which its files have kept their names.
@@ -314,7 +328,7 @@ impl WorkingCopy<'_> {
         self.note_outcome(command, &mut transaction, &planned, number);
 
         let Transaction { before, after, base_changes, purged, drafts, .. } = transaction;
-        let replaced_drafts = self.replace_draft_records(drafts);
+        let replaced_drafts = draft_records::replace(&mut self.state.head, drafts);
         let asides = planned.asides.clone();
         let is_needed = changes_rules
             || !planned.asides.is_empty()
@@ -369,7 +383,7 @@ impl WorkingCopy<'_> {
 
     /// The files of the tip that are missing because an administrator has purged them.
     pub fn left_out(&self) -> Result<Vec<RepoPath>> {
-        let tip = self.tip(&Selection::everything())?;
+        let tip = self.trees().tip(&Selection::everything())?;
         let files = tip.under(&RepoPath::root()).iter().map(|(path, file)| (path, *file));
         self.left_out_among(files, &left_out::contents(&self.disk.state_folder()))
     }

@@ -8,6 +8,7 @@ use trunkline_model::{FileChange, RepoPath, Selection, Seq};
 use super::WorkingCopy;
 use super::transaction::{Bases, Transaction};
 
+use crate::draft_records;
 use crate::error::{Error, LaterChange, Result};
 use crate::files::{FileEdit, FileList, Rename, is_aside_name};
 use crate::lineage::Lineage;
@@ -329,7 +330,7 @@ impl WorkingCopy<'_> {
         transaction.base_changes = match logged {
             Some(mut changes) if origin == *self.origin() => {
                 // The same base may have lost its purged files in between.
-                let listed = self.listed_base()?.unwrap_or_default();
+                let listed = self.trees().listed_base()?.unwrap_or_default();
                 changes.retain(|change| listed.get(&change.path) != change.file);
                 changes
             }
@@ -337,7 +338,7 @@ impl WorkingCopy<'_> {
             Some(changes) => changes,
             None => self.fetch_changes_to(&origin)?,
         };
-        transaction.drafts = self.draft_records_before(number, &view)?;
+        transaction.drafts = draft_records::before(self.trees(), number, &view)?;
         transaction.changes_outer_rules = origin != *self.origin();
         transaction.after = View { origin, ..view };
         if std::mem::take(&mut transaction.after.lacks_old_files) {
@@ -369,7 +370,7 @@ impl WorkingCopy<'_> {
     }
 
     fn fetch_changes_to(&self, origin: &Origin) -> Result<Vec<FileChange>> {
-        let Some(listed) = self.listed_base()? else {
+        let Some(listed) = self.trees().listed_base()? else {
             let (at, since) = (origin.revision(), self.origin().revision());
             let manifest = self.host.manifest_between(at, since, &Selection::everything())?;
             return origin.check_base(manifest.at_id).map(|()| manifest.items);
@@ -400,7 +401,7 @@ impl WorkingCopy<'_> {
         }
         let (base, tracked) =
             (self.origin().base, Some(std::mem::take(&mut transaction.after.tracked)));
-        let drafts = self.draft_records_of(&work);
+        let drafts = draft_records::of(&self.state.head, &work);
         transaction.after.shelves.insert(name.to_owned(), Shelf { base, work, tracked, drafts });
         transaction.after.pull_start = None;
         self.finish(Command::Shelve, transaction)
@@ -412,7 +413,7 @@ impl WorkingCopy<'_> {
         let Shelf { base, work, tracked, drafts } =
             shelf.ok_or_else(|| Error::NoSuchShelf(name.to_owned()))?;
         let purged = self.refuse_work_of_its_own()?;
-        let mut drafts = self.outdated_draft_records(&work, drafts.unwrap_or_default())?;
+        let mut drafts = draft_records::outdated(self.trees(), &work, drafts.unwrap_or_default())?;
         let (mut lands, mut old_base) = (BTreeMap::new(), FileList::default());
         if base < self.origin().base {
             lands = self.find_lands_with(&work, &mut drafts, base, self.origin().base)?;

@@ -1,23 +1,26 @@
 //! How a replay merges the files of one working copy: by their attributes, with labelled markers.
 
+mod round_trip;
+
 use trunkline_git_format::attributes::MergeDriver;
 use trunkline_model::{ChangedFiles, FileChange, FileEntry, RepoPath, Seq};
 use trunkline_protocol::PathRevision;
 
-use super::WorkingCopy;
-use super::round_trip::RoundTrip;
-use super::transaction::Transaction;
+use self::round_trip::RoundTrip;
+use crate::attributes::{AttributeRules, uncommitted_attributes};
 use crate::error::{Error, LaterChange, Result};
 use crate::files::FileEdit;
 use crate::merge::{Labels, Merged, Versions};
 use crate::mix_up::{LocalTexts, is_mixed_up};
+use crate::state::View;
+use crate::trees::Trees;
 use crate::work::{FileMerge, NamedFile, Renames, subject};
 
 /// A marker names at most this many lands.
 const LABEL_LANDS_MAX: usize = 4;
 
-pub(super) struct WorkMerger<'a> {
-    working_copy: &'a WorkingCopy<'a>,
+pub(crate) struct WorkMerger<'a> {
+    trees: Trees<'a>,
     /// The changes of a base that is not saved yet.
     incoming: &'a [FileChange],
     uncommitted_attributes: Vec<FileChange>,
@@ -33,18 +36,22 @@ pub(super) struct WorkMerger<'a> {
     later_change: Option<LaterChange>,
 }
 
-impl WorkingCopy<'_> {
-    pub(super) fn work_merger<'m>(&'m self, transaction: &'m Transaction) -> WorkMerger<'m> {
+impl<'a> WorkMerger<'a> {
+    /// For a replay that leads from the view `before` to the view `after`, whose base has the `incoming` changes.
+    pub(crate) fn new(
+        trees: Trees<'a>,
+        before: &View,
+        after: &View,
+        incoming: &'a [FileChange],
+    ) -> Self {
         WorkMerger {
-            working_copy: self,
-            incoming: &transaction.base_changes,
-            uncommitted_attributes: super::attributes::uncommitted_attributes(
-                &transaction.after.work,
-            ),
-            names_in_base: transaction.after.work.names_in_base(),
-            base_before_pull: transaction.before.pull_start.map(|(_, base)| base),
-            old_base: transaction.before.origin.base,
-            new_base: transaction.after.origin.base,
+            trees,
+            incoming,
+            uncommitted_attributes: uncommitted_attributes(&after.work),
+            names_in_base: after.work.names_in_base(),
+            base_before_pull: before.pull_start.map(|(_, base)| base),
+            old_base: before.origin.base,
+            new_base: after.origin.base,
             is_lenient: false,
             later_change: None,
         }
@@ -57,7 +64,7 @@ impl FileMerge for WorkMerger<'_> {
     }
 
     fn trial_merge(&self, versions: Versions) -> Result<Merged> {
-        match self.working_copy.merger().merge(versions, Labels::default) {
+        match self.trees.merger().merge(versions, Labels::default) {
             Err(Error::Trunk(cause)) if self.is_lenient || cause.is_missing_object() => {
                 Ok(Merged::Impossible)
             }
@@ -66,11 +73,11 @@ impl FileMerge for WorkMerger<'_> {
     }
 
     fn is_renamed(&self, old: NamedFile<'_>, new: NamedFile<'_>) -> bool {
-        crate::renames::resembles(old, new, &self.working_copy.contents)
+        crate::renames::resembles(old, new, self.trees.contents)
     }
 
     fn is_mixed_up(&self, changed: &ChangedFiles, path: &RepoPath) -> Result<bool> {
-        let contents = &self.working_copy.contents;
+        let contents = self.trees.contents;
         match is_mixed_up(contents, changed, path) {
             // A command that stays on its base works offline too.
             Err(Error::Trunk(_)) if self.old_base == self.new_base => {
@@ -83,7 +90,7 @@ impl FileMerge for WorkMerger<'_> {
     fn oppose(&self, path: &RepoPath, versions: Versions, label: &str) -> Result<Merged> {
         let labels = || match (self.labels(path, label), self.names_in_base.get(path)) {
             ([ours, theirs], Some(source)) if versions.theirs.is_none() => {
-                let fate = match self.working_copy.host.is_file(self.new_base, source) {
+                let fate = match self.trees.host.is_file(self.new_base, source) {
                     Ok(true) => "may have been replaced",
                     _ => "deleted",
                 };
@@ -92,7 +99,7 @@ impl FileMerge for WorkMerger<'_> {
             (labels, _) => labels,
         };
         let Versions { ours, theirs, .. } = versions;
-        match self.working_copy.merger().oppose(ours, theirs, self.driver(path)?, labels) {
+        match self.trees.merger().oppose(ours, theirs, self.driver(path)?, labels) {
             Err(Error::Trunk(_)) if self.is_lenient => Ok(Merged::Impossible),
             other => other,
         }
@@ -100,15 +107,15 @@ impl FileMerge for WorkMerger<'_> {
 }
 
 impl WorkMerger<'_> {
-    pub(super) fn merge_with_labels(
+    fn merge_with_labels(
         &self,
         path: &RepoPath,
         versions: Versions,
         labels: impl Fn() -> Labels,
     ) -> Result<Merged> {
-        let merger = self.working_copy.merger();
+        let merger = self.trees.merger();
         let may_be_secret = || {
-            let ignored = || self.working_copy.ignored_among([path].into_iter());
+            let ignored = || self.trees.ignored_among([path].into_iter());
             versions.ancestor.is_none()
                 && !ignored().is_ok_and(|(ignored, lacks_rules)| ignored.is_empty() && !lacks_rules)
         };
@@ -130,40 +137,44 @@ impl WorkMerger<'_> {
     }
 
     /// The check that must pass before these merges, if they lead to older files.
-    pub(super) fn round_trip(&self) -> Option<RoundTrip<'_>> {
+    pub(crate) fn round_trip(&self) -> Option<RoundTrip<'_>> {
         let of_bases =
             (self.new_base < self.old_base).then_some(LaterChange::LandAfter(self.new_base));
         self.later_change.or(of_bases).map(|later_change| self.round_trip_before(later_change))
     }
 
     fn round_trip_before(&self, later_change: LaterChange) -> RoundTrip<'_> {
-        RoundTrip { files: self.working_copy.merger(), work: self, later_change }
+        RoundTrip { files: self.trees.merger(), work: self, later_change }
     }
 
     /// Whether `edit` is known to survive a merge into an `older` version of its file.
-    pub(super) fn keeps_whole(&self, edit: &FileEdit, older: Option<FileEntry>) -> bool {
+    pub(crate) fn keeps_whole(&self, edit: &FileEdit, older: Option<FileEntry>) -> bool {
         let versions = Versions { ancestor: edit.old, ours: edit.new, theirs: older };
         let check = self.round_trip_before(LaterChange::LandAfter(self.new_base));
         check.merge(&edit.path, versions, "").is_ok()
     }
 
     /// For merges into files that lack a change which the edits were written on.
-    pub(super) fn going_back_before(self, later_change: Option<LaterChange>) -> Self {
+    pub(crate) fn going_back_before(self, later_change: Option<LaterChange>) -> Self {
         WorkMerger { later_change, ..self }
     }
 
     /// For a replay that must succeed although the trunk is unreachable, or lacks the old base.
-    pub(super) fn without_needing_the_trunk(self) -> Self {
+    pub(crate) fn without_needing_the_trunk(self) -> Self {
         WorkMerger { is_lenient: true, base_before_pull: None, old_base: self.new_base, ..self }
     }
 
     /// For work that was written against another base than the transaction's first.
-    pub(super) fn for_work_written_on(self, old_base: Seq) -> Self {
+    pub(crate) fn for_work_written_on(self, old_base: Seq) -> Self {
         WorkMerger { old_base, ..self }
     }
 
     fn driver(&self, path: &RepoPath) -> Result<MergeDriver> {
-        match self.working_copy.merge_driver(path, self.incoming, &self.uncommitted_attributes) {
+        match AttributeRules(self.trees).merge_driver(
+            path,
+            self.incoming,
+            &self.uncommitted_attributes,
+        ) {
             Err(_) if self.is_lenient => Ok(MergeDriver::Manual),
             other => other,
         }
@@ -173,14 +184,14 @@ impl WorkMerger<'_> {
     fn labels(&self, path: &RepoPath, ours: &str) -> Labels {
         let since = self.base_before_pull.unwrap_or(self.old_base);
         let line = if self.new_base.is_on_branch() { "branch" } else { "trunk" };
-        let text = |seq| self.working_copy.origin().number_text(seq);
+        let text = |seq| self.trees.state.head.origin.number_text(seq);
         if since == self.new_base {
             return [
                 ours.to_owned(),
                 format!("{line} {} and the commits beneath", text(self.new_base)),
             ];
         }
-        let (host, limit) = (self.working_copy.host, LABEL_LANDS_MAX as u32 + 1);
+        let (host, limit) = (self.trees.host, LABEL_LANDS_MAX as u32 + 1);
         let history_of = |name| host.history(name, self.new_base, limit).unwrap_or_default();
         let has_news = |lands: &Vec<PathRevision>| lands.iter().any(|it| it.summary.seq > since);
         let old_name = self.names_in_base.get(path);

@@ -17,7 +17,6 @@ use trunkline_model::{
     net_changes,
 };
 
-use super::WorkingCopy;
 use crate::disk::{Disk, DiskEntry, folders_above, write_durably};
 use crate::error::{Error, Result};
 use crate::files::{FileEdit, can_be_text};
@@ -25,6 +24,7 @@ use crate::ignores::OuterFiles;
 use crate::parallel;
 use crate::state::Layout;
 use crate::state::file::{encode, read_cache};
+use crate::trees::Trees;
 use crate::work::Work;
 
 const TAKEN_FILE: &str = "taken-from-cluster";
@@ -63,21 +63,24 @@ pub fn unobeyed_attributes(root: &Path, selection: &Selection) -> BTreeSet<Strin
 }
 
 /// The uncommitted changes to files of attributes, oldest first.
-pub(super) fn uncommitted_attributes(work: &Work) -> Vec<FileChange> {
+pub(crate) fn uncommitted_attributes(work: &Work) -> Vec<FileChange> {
     let edits = work.uncommitted().flatten().filter(|(path, _)| is_attributes_path(path));
     edits.map(|(path, edit)| FileChange { path: path.clone(), file: edit.new }).collect()
 }
 
-impl WorkingCopy<'_> {
+/// Applies the attributes of one working copy.
+pub(crate) struct AttributeRules<'a>(pub(crate) Trees<'a>);
+
+impl AttributeRules<'_> {
     /// Fails if Git would convert one of these edits, whose contents are stored. Git also obeys the
     /// attributes that the `work` leaves uncommitted.
-    pub(super) fn refuse_unconverted_edits(&self, edits: &[FileEdit], work: &Work) -> Result<()> {
+    pub(crate) fn refuse_unconverted_edits(&self, edits: &[FileEdit], work: &Work) -> Result<()> {
         let own = Vec::from_iter(edits.iter().map(FileEdit::outcome));
         let check = |below: &[FileChange]| {
             let conversions = self.conversions(below, &own, OuterAttributes::OnlyCached)?;
             self.refuse_unconverted(&conversions, edits, None)
         };
-        let (committed, uncommitted) = (self.state.stack_changes(), uncommitted_attributes(work));
+        let (committed, uncommitted) = (self.0.state.stack_changes(), uncommitted_attributes(work));
         let mut checked = check(&committed);
         if !uncommitted.is_empty() {
             checked = checked.and_then(|()| check(&[committed, uncommitted].concat()));
@@ -89,19 +92,23 @@ impl WorkingCopy<'_> {
     }
 
     /// Fails if Git would convert a file of some commit.
-    pub(super) fn refuse_unconverted_commits(&self) -> Result<()> {
-        let (stack, work) = (&self.state.stack, &self.state.view.work);
+    pub(crate) fn refuse_unconverted_commits(&self) -> Result<()> {
+        let (stack, work) = (&self.0.state.stack, &self.0.state.view.work);
         for (index, commit) in stack.iter().enumerate() {
             let below = net_changes(stack[..index].iter().flat_map(|below| below.changes.iter()));
             let own = net_changes(commit.changes.iter());
             let conversions = self.conversions(&below, &own, OuterAttributes::Fetched)?;
             if !conversions.is_empty() {
                 let subject = commit.message.lines().next().unwrap_or_default();
-                self.refuse_unconverted(&conversions, &self.edits_of(index)?, Some(subject))?;
+                self.refuse_unconverted(
+                    &conversions,
+                    &work.stack[index].plain_edits(),
+                    Some(subject),
+                )?;
             }
             // A resolution reaches its commit without the check that `commit` makes.
             if !uncommitted_attributes(work).is_empty() {
-                let mut newest = self.edits_of(index)?;
+                let mut newest = work.stack[index].plain_edits();
                 let later = &work.stack[index + 1..];
                 newest.retain(|edit| later.iter().all(|it| !it.edits.contains_key(&edit.path)));
                 self.refuse_unconverted_edits(&newest, work)?;
@@ -112,8 +119,8 @@ impl WorkingCopy<'_> {
 
     /// For a command that commits and then needs the trunk anyway: lets its commit be checked in full,
     /// since a file is easier to put right before it is committed.
-    pub(super) fn prefetch_attributes(&self) {
-        let selection = &self.state.head.origin.selection;
+    pub(crate) fn prefetch_attributes(&self) {
+        let selection = &self.0.state.head.origin.selection;
         let above = folders_above(selection.paths().iter());
         let paths = above.iter().filter_map(attributes_path).filter(|path| !selection.covers(path));
         // The check before the stack is sent reports a failure.
@@ -121,13 +128,13 @@ impl WorkingCopy<'_> {
     }
 
     /// How to merge the file at `path`. `incoming` has the changes of a base that is not saved yet.
-    pub(super) fn merge_driver(
+    pub(crate) fn merge_driver(
         &self,
         path: &RepoPath,
         incoming: &[FileChange],
         uncommitted: &[FileChange],
     ) -> Result<MergeDriver> {
-        let committed = self.state.stack_changes();
+        let committed = self.0.state.stack_changes();
         let driver_with = |uncommitted: &[FileChange]| {
             let changes = committed.iter().chain(incoming).chain(uncommitted);
             let attributes = self.attributes([path].into_iter(), changes, OuterAttributes::Fetched);
@@ -142,19 +149,19 @@ impl WorkingCopy<'_> {
 
     /// Notes that these contents come from a land or a draft, so that they are in their stored form
     /// whatever their attributes ask for.
-    pub(super) fn note_taken_from_cluster(
+    pub(crate) fn note_taken_from_cluster(
         &self,
         files: impl Iterator<Item = FileEntry>,
     ) -> Result<()> {
         let mut taken = self.taken_from_cluster();
-        let needed = BTreeSet::from_iter(self.state.view.files().map(|file| file.content));
+        let needed = BTreeSet::from_iter(self.0.state.view.files().map(|file| file.content));
         taken.retain(|content| needed.contains(content));
         taken.extend(files.map(|file| file.content));
-        write_durably(&self.disk.state_folder().join(TAKEN_FILE), &encode(&taken))
+        write_durably(&self.0.disk.state_folder().join(TAKEN_FILE), &encode(&taken))
     }
 
     fn taken_from_cluster(&self) -> BTreeSet<ContentId> {
-        read_cache(&self.disk.state_folder().join(TAKEN_FILE)).unwrap_or_default()
+        read_cache(&self.0.disk.state_folder().join(TAKEN_FILE)).unwrap_or_default()
     }
 
     /// The conversions at the paths of the changes `own`, which follow the changes `below`. Paths that
@@ -218,7 +225,7 @@ impl WorkingCopy<'_> {
             }
             let old = edit.old.filter(|old| old.mode != Mode::Gitlink);
             let needed = conversions.needed_by(&file, old, |file, sink| {
-                self.contents.copy(file, &mut |piece| {
+                self.0.contents.copy(file, &mut |piece| {
                     sink(piece);
                     Ok(())
                 })
@@ -245,8 +252,8 @@ impl WorkingCopy<'_> {
             BTreeMap::from_iter(changes.map(|change| (change.path.clone(), change.file)));
         let unchanged = wanted.into_iter().filter(|path| !files.contains_key(path));
         let (inside, outside): (BTreeSet<_>, _) =
-            unchanged.partition(|path| self.state.head.origin.selection.covers(path));
-        let base = self.base_at(&inside)?;
+            unchanged.partition(|path| self.0.state.head.origin.selection.covers(path));
+        let base = self.0.base_at(&inside)?;
         files.extend(inside.into_iter().map(|path| (path.clone(), base.get(&path))));
 
         let mut outer_files = self.outer_files();
@@ -269,16 +276,16 @@ impl WorkingCopy<'_> {
 
     /// Prefers the working file, because the node cache may no longer have a checkout's contents.
     fn read_committed(&self, path: &RepoPath, file: &FileEntry) -> Result<Vec<u8>> {
-        if self.state.head.origin.layout == Layout::Checkout
-            && let Ok(bytes) = self.disk.read(path, file.mode)
+        if self.0.state.head.origin.layout == Layout::Checkout
+            && let Ok(bytes) = self.0.disk.read(path, file.mode)
             && identify_content(&bytes[..], file.mode).is_ok_and(|found| found == *file)
         {
             return Ok(bytes);
         }
-        self.contents.read(file)
+        self.0.contents.read(file)
     }
 
     fn outer_files(&self) -> OuterFiles<'_> {
-        OuterFiles::new(&self.disk, &self.state.head.origin, Some(self.host))
+        OuterFiles::new(self.0.disk, &self.0.state.head.origin, Some(self.0.host))
     }
 }

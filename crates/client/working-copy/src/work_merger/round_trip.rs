@@ -7,7 +7,7 @@
 
 use trunkline_model::{ChangedFiles, RepoPath};
 
-use super::merging::WorkMerger;
+use super::WorkMerger;
 use crate::error::{Error, LaterChange, Result};
 use crate::merge::{Merged, Merger, Versions};
 use crate::work::{FileMerge, NamedFile};
@@ -15,7 +15,7 @@ use crate::work::{FileMerge, NamedFile};
 /// Merges only to find out whether each edit survives, and fails for the first that does not.
 ///
 /// It takes our side of each conflict, so that it also reaches the edits that would wait.
-pub(super) struct RoundTrip<'a> {
+pub(crate) struct RoundTrip<'a> {
     pub(super) files: Merger<'a>,
     pub(super) work: &'a WorkMerger<'a>,
     /// What the older files lack.

@@ -5,29 +5,29 @@
 
 use trunkline_model::{ChangeId, ChangesDigest, Seq};
 
-use super::WorkingCopy;
 use crate::error::Result;
 use crate::state::{Command, Operation};
+use crate::trees::Trees;
 use crate::work::{Commit, Work};
 
 /// A commit as it once was.
 #[derive(Clone, PartialEq)]
-pub(super) struct LoggedVersion {
-    pub(super) base: Seq,
-    pub(super) commit: Commit,
+pub(crate) struct LoggedVersion {
+    pub(crate) base: Seq,
+    pub(crate) commit: Commit,
 }
 
 impl LoggedVersion {
-    pub(super) fn digest(&self) -> Option<ChangesDigest> {
+    pub(crate) fn digest(&self) -> Option<ChangesDigest> {
         Some(self.commit.to_changeset().ok()?.changes.digest())
     }
 }
 
 #[derive(PartialEq)]
-pub(super) struct Ancestor {
-    pub(super) version: LoggedVersion,
+pub(crate) struct Ancestor {
+    pub(crate) version: LoggedVersion,
     /// If the user has gone back to this version after the commit's land: what they had made of it.
-    pub(super) successors: Vec<LoggedVersion>,
+    pub(crate) successors: Vec<LoggedVersion>,
 }
 
 /// What one operation has done to one change id.
@@ -40,19 +40,19 @@ struct Step {
 }
 
 /// What the operation log remembers of one change id, oldest first.
-pub(super) struct CommitLog(Vec<Step>);
+pub(crate) struct CommitLog(Vec<Step>);
 
-impl WorkingCopy<'_> {
+impl CommitLog {
     /// Reads the operations from the number `first` on.
-    pub(super) fn commit_log(&self, id: &ChangeId, first: u64) -> Result<CommitLog> {
+    pub(crate) fn read(trees: Trees<'_>, id: &ChangeId, first: u64) -> Result<CommitLog> {
         let find = |base, work: &Work| {
             let commit = work.stack.iter().find(|commit| commit.change_id == *id)?.clone();
             Some(LoggedVersion { base, commit })
         };
-        let (head, mut steps) = (&self.state.head, Vec::new());
+        let (head, mut steps) = (&trees.state.head, Vec::new());
         for entry in head.log.iter().filter(|entry| entry.number >= first) {
             let Operation { before, after, .. } =
-                head.read(&self.disk.state_folder(), entry.number)?;
+                head.read(&trees.disk.state_folder(), entry.number)?;
             steps.push(Step {
                 number: entry.number,
                 command: entry.command,
@@ -67,21 +67,19 @@ impl WorkingCopy<'_> {
         }
         Ok(CommitLog(steps))
     }
-}
 
-impl CommitLog {
     /// Whether the commit is older than the log.
-    pub(super) fn lacks_oldest(&self) -> bool {
+    pub(crate) fn lacks_oldest(&self) -> bool {
         self.0.first().is_some_and(|step| step.before.is_some() || !step.shelved_before.is_empty())
     }
 
     /// The versions that were made of the first operation's, if the commit has landed since.
-    pub(super) fn successors_until_land(&self) -> Option<Vec<LoggedVersion>> {
+    pub(crate) fn successors_until_land(&self) -> Option<Vec<LoggedVersion>> {
         successors_until_land(&self.0)
     }
 
     /// Whether the stack is known not to have had this change id while `shelved` lay on its shelf.
-    pub(super) fn is_untouched_since_shelved(&self, shelved: &Commit) -> bool {
+    pub(crate) fn is_untouched_since_shelved(&self, shelved: &Commit) -> bool {
         let (before, since) = self.0.split_at(self.count_before_shelf(shelved));
         !before.is_empty() && since.iter().all(|step| step.before.is_none() && step.after.is_none())
     }
@@ -92,7 +90,7 @@ impl CommitLog {
     }
 
     /// The ancestors of the `present` version, newest first. It is in the stack, or else on a shelf.
-    pub(super) fn ancestors_of(&self, present: LoggedVersion) -> Vec<Ancestor> {
+    pub(crate) fn ancestors_of(&self, present: LoggedVersion) -> Vec<Ancestor> {
         let plain = |version| Ancestor { version, successors: Vec::new() };
         let (mut left, mut ancestors) = (&self.0[..], Vec::new());
         if left.last().is_some_and(|step| step.after.is_none()) {
