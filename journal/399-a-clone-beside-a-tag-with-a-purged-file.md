@@ -1,6 +1,8 @@
 # A clone beside a tag that has a purged file
 
-The gateway lists such a tag, so a plain clone fails with advice (`git-clone-fails-while-a-tag-has-a-purged-file`). Hiding the tag was built, and did more harm than the refusal.
+**Replaced by [entry 511](511-blobs-that-git-never-gets.md): such a tag is listed only by its name.**
+
+The gateway listed such a tag, so a plain clone failed with advice (`git-clone-fails-while-a-tag-has-a-purged-file`). Hiding the tag was built, and did more harm than the refusal.
 
 ## The attempt
 

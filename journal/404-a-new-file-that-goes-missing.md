@@ -1,6 +1,8 @@
 # 404. A release refuses while an ignored file could be a missing new file
 
-**Today.** A working copy remembers each tracked or newly ignored file that goes missing before its commit, with the time stamp of the last operation. `release` refuses while an ignored file could be that file.
+**Today.** Nothing of this: [entry 505](505-ignored-files-without-guesses.md) replaces it.
+
+**The decision was** that a working copy remembers each tracked or newly ignored file that goes missing before its commit, with the time stamp of the last operation. `release` refuses while an ignored file could be that file.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # What a pull keeps of a reverted draft
 
+**Replaced by [entry 510](510-only-a-change-id-names-a-change.md): a push compares no commits.**
+
 A commit that repeats a draft's land is a second try, unless a pull may have kept it. That is so if an earlier version has the land's edits between other lines.
 A commit with the land's own author and date is always a second try.
 

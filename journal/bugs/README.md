@@ -1,10 +1,11 @@
 # Bugs that were found
 
-This is the one list of the bugs that tests, reviews and users have found, with how each was found and
-what fixed it. The newest come first. A bug that forced a design decision has one line here, and its
-story is in that decision.
+This is an archive of the bugs that tests and reviews found up to release 0.3.0, with how each was found and
+what fixed it at the time. The newest come first. Many of those fixes have since been replaced, and their tests with them.
 
-## Found in release 0.2.0 and since
+To learn what holds today, read [the causes and their rules](../README.md#causes-of-bugs-and-the-rules-that-answer-them). Record a new bug on the page of its cause, and not here.
+
+## Found in release 0.2.0 and during the work on 0.3.0
 
 - [An old node's refusal ended a call that a new node was still working on](mix-old-nodes-refusal-ends-a-call-to-a-slow-new-node.md)
 - [The random day took a waiting ignored file for lost](model-takes-a-waiting-ignored-file-for-lost.md)
