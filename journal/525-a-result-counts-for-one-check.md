@@ -33,6 +33,8 @@ A first design indexed every full name. With the largest allowed policies that i
 It is built on first use after a policy changes, from files that stay parsed. A land that would have to build it is judged on a worker thread.
 With 3,000 policies that all define `test`, a save, a result, a submit and a direct land took no longer than before: medians of 20 to 45 ms against 28 to 55 ms, in debug builds on a busy machine. That only rules out a large cost.
 
+A unique bare name does not tell a runner whose check it is, so [the example runner still looks at a draft's files](540-a-bare-name-hides-its-policy.md).
+
 ## What it costs
 
 - Anybody who may land a policy can define a name that another project uses. That project's runner then gets events with the full name.

@@ -241,6 +241,41 @@ fn the_draft_runner_passes_only_the_check_of_its_own_project() {
 }
 
 #[test]
+fn the_draft_runner_passes_no_unseen_file_although_only_one_policy_defines_its_check() {
+    for policy in ["POLICY", "billing/POLICY"] {
+        let cluster = Cluster::small();
+        cluster.land("Start", &[(policy, POLICY_WITH_CHECK.1)]);
+        let admin = Person::admin(&cluster);
+        let lower = admin.save("other", &[("billing/a", "new")]);
+        admin.save("both", &[("app/a", "new"), ("billing/b", "new")]);
+        admin.save_on(&lower, "stacked", &[("app/a", "new"), ("billing/c", "new")]);
+        let runner = start_draft_runner(&cluster, "true");
+        assert_eq!([runner.0.next_line(), runner.0.next_line()], ["d2 pass", "d3 pass"]);
+        for id in ["other", "both", "stacked"] {
+            assert_eq!(admin.own_needs(id).len(), 1, "{id} beneath {policy}");
+        }
+    }
+}
+
+#[test]
+fn the_draft_runner_passes_its_own_check_of_a_draft_with_other_files_of_any_name() {
+    let cluster = Cluster::small();
+    cluster.land("Start", &[POLICY_WITH_CHECK]);
+    let admin = Person::admin(&cluster);
+    let paths: [&[u8]; 3] = [b"docs/a", b"caf\xe9/a", b"-p/two\nlines"];
+    let runner = start_draft_runner(&cluster, "true");
+    for (number, path) in (1..).zip(paths) {
+        let path = base64::Engine::encode(&base64::prelude::BASE64_STANDARD, path);
+        let changes =
+            json!([{"path": "app/a", "text": "new"}, {"path_base64": path, "text": "new"}]);
+        let body = json!({"base": 1, "message": "Odd", "changes": changes});
+        admin.send("PUT", &format!("/v1/draft/odd-{number}"), &body).ok();
+        assert_eq!(runner.0.next_line(), format!("d{number} pass"));
+        assert_eq!(admin.own_needs(&format!("odd-{number}")), [""; 0]);
+    }
+}
+
+#[test]
 fn the_draft_runner_repeats_a_job_whose_result_it_could_not_report() {
     let cluster = Cluster::small();
     cluster.land("Start", &[POLICY_WITH_CHECK]);
@@ -262,7 +297,7 @@ fn the_draft_runner_goes_on_with_another_cache_and_exits_without_a_token() {
     cluster.stop("cache-1", Signal::TERM);
     Person::admin(&cluster).save("fix", &[("app/code", "new")]);
     assert_eq!(runner.0.next_line(), "d1 pass");
-    cluster.run("token revoke ci").ok();
+    cluster.run("token revoke ci --no-wait").ok();
     runner.expect_failure();
 }
 
