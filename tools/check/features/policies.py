@@ -104,6 +104,10 @@ class Run:
     def authors(self, id: str) -> set[str]:
         return {event["by"] for event in self.events(id, "saved")}
 
+    def names_its_co_authors(self, land: dict) -> bool:
+        authors = self.authors(land["change_id"]) if land["change_id"] in self.drafts else set()
+        return sorted(land.get("co_authors", [])) == sorted(authors - {land["author"]})
+
     def votes(self, id: str, vote: str) -> list[dict]:
         """The newest vote of each reviewer, if it is of this kind."""
         return [event for event in {event["by"]: event for event in self.events(id, "voted")}.values() if event["vote"] == vote]

@@ -96,6 +96,11 @@ RULES = [
             "the approver's token was revoked": lambda run: revoke(run, "olga", "omar"),
         },
     ),
+    (
+        "P6",
+        rules.lands_name_their_co_authors,
+        {"a stranger is a co-author": lambda run: run.trunk[-1].update(co_authors=["planted"])},
+    ),
     ("P67 P243", rules.not_blocked, {"an owner blocked": lambda run: set_all(run, "voted", vote="block")}),
     (
         "P242",

@@ -127,6 +127,11 @@ def approved_by_an_owner(run: QueueRun) -> Findings:
                     yield not owners or owners & approvers, f"{path} of {id} in land {run.landed[id]}: {approvers} for {owners}"
 
 
+def lands_name_their_co_authors(run: QueueRun) -> Findings:
+    for land in run.trunk:
+        yield run.names_its_co_authors(land), f"land {land['seq']} has the co-authors {land.get('co_authors')}"
+
+
 def not_blocked(run: QueueRun) -> Findings:
     for stack, policies in run.stacks():
         for id in stack:

@@ -75,7 +75,7 @@ def lands_are_as_sent(run: ReleaseRun) -> Findings:
         request = run.saves.get(land["message"]) or next(iter(run.sent.get(land["message"], [])), None)
         target = request and (request["body"].get("branch", "") if request["action"] == "save" else request["name"])
         is_as_sent = request and target == name and land["tree"] == changed(run.tree(name, land["seq"] - 1), request["files"])
-        yield is_as_sent, f"{name}@{land['seq']} came from {request}"
+        yield is_as_sent and run.names_its_co_authors(land), f"{name}@{land['seq']} came from {request}"
 
 
 def no_land_overwrites_another(run: ReleaseRun) -> Findings:

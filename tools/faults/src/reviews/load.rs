@@ -242,7 +242,7 @@ impl<'a> Worker<'a> {
             moves.push(Move::Revoke(temporary));
         }
         for _ in 0..self.random.random_range(1..=2) {
-            moves.push(self.rival(author).await);
+            moves.extend(self.rival(author).await);
         }
         self.race(moves, spread).await;
         Some(())
@@ -293,24 +293,21 @@ impl<'a> Worker<'a> {
             }
             ("check", Some(name)) if name.contains(':') => vec![self.report(index, name, true)],
             // Another policy may define the bare name before the result arrives.
-            ("check", Some(name)) => {
-                let names = [0, 1].map(|folder| self.full_name(folder, name));
-                names.iter().map(|name| self.report(index, name, true)).collect()
-            }
+            ("check", Some(name)) => self.report_for_each_policy(index, name, true),
             _ => Vec::new(),
         }
     }
 
-    /// A request that may take away the stack's right to land.
-    async fn rival(&mut self, author: &'static str) -> Move {
+    /// Requests that may take away the stack's right to land.
+    async fn rival(&mut self, author: &'static str) -> Vec<Move> {
         let index = self.random.random_range(0..self.stack.len());
         let (saved, anyone) = (self.stack[index].clone(), self.anyone());
         let approver = saved.approvers.choose(&mut self.random).copied().unwrap_or(anyone);
-        match self.random.random_range(0..100) {
+        let request = match self.random.random_range(0..100) {
             0..18 => self.vote(index, approver, Some("withdraw")),
             18..30 => self.vote(index, approver, Some("block")),
             30..34 => self.vote(index, anyone, None),
-            roll @ 34..44 => self.report(index, &self.full_name(roll % 2, "test"), false),
+            34..44 => return self.report_for_each_policy(index, "test", false),
             44..58 => {
                 let Saved { id, version, mut files, base, parent, .. } = saved;
                 // An approver who saves a version becomes an author, even with the same files.
@@ -360,7 +357,8 @@ impl<'a> Worker<'a> {
                 let (by, land) = self.direct_land(shared_file_of(&saved.files)).await;
                 Move::Send(by.into(), land)
             }
-        }
+        };
+        vec![request]
     }
 
     async fn direct_land(&mut self, path: Option<String>) -> (&'static str, Request) {
@@ -444,9 +442,10 @@ impl<'a> Worker<'a> {
         Move::Send(by.into(), Request::Review { id, tag, version, vote: vote.map(String::from) })
     }
 
-    /// The full name of a check in one of the project's [`FOLDERS`].
-    fn full_name(&self, folder: usize, check: &str) -> String {
-        format!("p{}{}:{check}", self.project, FOLDERS[folder])
+    /// Reports a check under its full name in each of the project's [`FOLDERS`] that can have a policy.
+    fn report_for_each_policy(&mut self, index: usize, check: &str, passed: bool) -> Vec<Move> {
+        let names = [0, 1].map(|folder| format!("p{}{}:{check}", self.project, FOLDERS[folder]));
+        names.iter().map(|name| self.report(index, name, passed)).collect()
     }
 
     fn report(&mut self, index: usize, name: &str, passed: bool) -> Move {
