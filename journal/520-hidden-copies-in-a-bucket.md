@@ -5,6 +5,7 @@
 A bucket can keep a purged content in an old version or in an unfinished upload. No read shows either, so the erasure follows one rule:
 a hidden copy is gone only once a whole listing of its own key lacks it. Any answer that is not understood fails the erasure, and `purge status` shows that answer.
 The rule is in [`hidden_copies.rs`](../crates/core/store/src/blob/hidden_copies.rs), and a backup's bucket goes through the same code.
+The status 501 for the listing of uploads [fails the erasure too](548-an-unlisted-upload-holds-a-purge-up.md).
 
 ## The mistake
 
@@ -29,4 +30,4 @@ Reading the code showed three more ways to the same result: a later page that wa
 ## What it costs
 
 Each pass makes one more listing for each purged key, and one more for each key that had a hidden copy. A purge on a bucket with versions in another dialect never finishes.
-A server that says that it lacks the calls for uploads and for versioning is believed.
+A server that lacks the call for versioning, or takes the listing of uploads for another request, is believed.

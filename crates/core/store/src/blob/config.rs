@@ -236,7 +236,9 @@ impl S3Config {
         let store = builder.build().map_err(wrong)?;
         let bucket_url = format!("{}/{}", endpoint.trim_end_matches('/'), self.bucket);
         let (credentials, region) = (store.credentials().clone(), self.region.clone());
-        Ok((Arc::new(store), Arc::new(BucketClient { http, credentials, region, bucket_url })))
+        let begins_uploads = !self.atomic_puts;
+        let client = BucketClient { http, credentials, region, bucket_url, begins_uploads };
+        Ok((Arc::new(store), Arc::new(client)))
     }
 }
 

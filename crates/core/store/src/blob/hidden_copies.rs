@@ -27,6 +27,10 @@ const KEYS_AT_ONCE: usize = 16;
 const RETRY_PAUSES_MS: [u64; 7] = [50, 100, 200, 400, 800, 1600, 3200];
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
 
+const UNLISTED_UPLOADS: &str = "the bucket takes multipart uploads, but cannot list the unfinished \
+    ones. If an interrupted put leaves its earlier value intact, clear those uploads on the server and \
+    set `atomic_puts = true`. Otherwise move to another bucket";
+
 const UPLOADS: Listing = Listing {
     call: "uploads",
     root: "ListMultipartUploadsResult",
@@ -56,6 +60,8 @@ pub(super) struct BucketClient {
     pub(super) credentials: AwsCredentialProvider,
     pub(super) region: String,
     pub(super) bucket_url: String,
+    /// Whether large objects are written as multipart uploads, which can be left unfinished.
+    pub(super) begins_uploads: bool,
 }
 
 /// The fields that matter in a listing of uploads, in one of versions, and in the state of versioning.
@@ -231,6 +237,9 @@ impl BucketClient {
         match (status, root_of(&body).as_deref()) {
             (StatusCode::OK, Some(found)) if found == root => {
                 quick_xml::de::from_reader(&body[..]).map(Some).map_err(|cause| cause.to_string())
+            }
+            (StatusCode::NOT_IMPLEMENTED, _) if root == UPLOADS.root && self.begins_uploads => {
+                Err(UNLISTED_UPLOADS.into())
             }
             (StatusCode::NOT_IMPLEMENTED, _) => Ok(None),
             // Other servers take the request for the one that it resembles: for a read of the empty key,

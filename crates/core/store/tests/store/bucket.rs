@@ -231,6 +231,7 @@ async fn an_answer_that_is_not_understood_fails_a_purge() {
         ("versioning=", xml("VersioningResult", "<Status>Enabled</Status>")),
         ("versioning=", error(200, "NoSuchKey")),
         ("uploads=", xml("ListUploadsResult", "")),
+        ("uploads=", error(501, "NotImplemented")),
         ("key-marker=", error(404, "NoSuchKey")),
         ("uploadId=", (204, String::new())),
         ("versionId=", (204, String::new())),
