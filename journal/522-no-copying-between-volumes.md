@@ -2,7 +2,8 @@
 
 ## What holds today
 
-A folder is the store while it has the newest seal. Otherwise it counts as down, and the replicas keep new contents. They remember no mount point and copy nothing between folders.
+A folder is the store while it has the newest seal. Otherwise it counts as down, and the replicas keep new contents. They note no mount point on disk.
+They do [complete a copy with the newest seal](547-a-covered-folder-completes-its-copy.md) that is mounted over their folder while they run.
 A restore may go into a store that another trunk has used, and the trunks' claims protect each other's contents.
 
 ## The problem
@@ -30,4 +31,4 @@ The branches for a trunk that ignores claims were deleted, because such a trunk 
 ## What it costs
 
 A copy that is made while the cluster runs is not of one moment. It can have the newest seal and lack an earlier content, and nothing notices that before `verify`. That was always so for a volume that was mounted while the cluster was stopped.
-It now also holds for one that is mounted under running replicas. The guide therefore stops the cluster for the last step of the copy, and keeps the old store until `verify` has passed.
+For a short time it also held for one that was mounted under running replicas. The guide therefore stops the cluster for the last step of the copy, and keeps the old store until `verify` has passed.

@@ -57,6 +57,24 @@ fn a_cluster_that_has_run_beneath_the_volume_refuses_it_until_it_has_all_content
     cluster.shell(&format!("trunkline verify; {UNMOUNT}")).ok();
 }
 
+/// A copy that is made while the cluster runs may pass a content's folder first, and the seals last.
+#[test]
+fn a_copy_that_is_mounted_under_running_replicas_gets_the_contents_that_it_lacks() {
+    if !needs::root() {
+        return;
+    }
+    let cluster = copied_cluster(1);
+    cluster.restart();
+    wait_until_dropped(&cluster, cluster.land("During the copy", &[("b", "two")]));
+    let paused = cluster.node("replica-1").pid.unwrap();
+    let copy_seals = "cp -a cluster/blobs/founders volume";
+    cluster.shell(&format!("kill -STOP {paused}; {copy_seals}; {MOUNT}; kill -CONT {paused}")).ok();
+    wait_until("the volume has the content", || {
+        cluster.path("volume").join(key_of("two")).exists()
+    });
+    cluster.shell(&format!("trunkline verify; {UNMOUNT}")).ok();
+}
+
 #[test]
 fn a_folder_beneath_the_volume_takes_neither_a_land_nor_a_repair() {
     if !needs::root() {
@@ -72,11 +90,22 @@ fn a_folder_beneath_the_volume_takes_neither_a_land_nor_a_repair() {
     let repair = cluster.run("restore backup --dir scratch --store cluster/cluster.toml");
     assert!(repair.code() == 1 && repair.to_string().contains("mount the volume"), "{repair}");
 
+    cluster.names("replica").iter().for_each(|name| cluster.stop(name, Signal::KILL));
+    let repair = cluster.run("restore backup --dir unconfirmed --store cluster/cluster.toml");
+    assert!(repair.code() == 1 && repair.to_string().contains("an older copy"), "{repair}");
+    cluster.shell(MOUNT).ok();
+    cluster.restart();
+    wait_until_dropped(&cluster, seq);
+    cluster.shell(UNMOUNT).ok();
+    let seq = cluster.land("While it is away again", &[("d", "four")]);
+
     cluster.shell("rm -r cluster/blobs/founders/*").ok();
     wait_until("the folder is refused", || {
         cluster.run("cluster status").to_string().contains("lacks the label")
     });
-    assert!(!cluster.path("cluster/blobs").join(key_of("three")).exists());
+    for text in ["three", "four"] {
+        assert!(!cluster.path("cluster/blobs").join(key_of(text)).exists());
+    }
     cluster.shell(MOUNT).ok();
     wait_until_dropped(&cluster, seq);
     cluster.shell(&format!("trunkline verify; {UNMOUNT}")).ok();

@@ -20,7 +20,8 @@ pub mod ownership;
 mod single_flight;
 
 pub use blob::{
-    Area, BACKUP_INDEX, BlobStore, Config, Endpoints, Error, ReadResult, S3Config, Section,
+    Area, BACKUP_INDEX, BlobStore, Config, Endpoints, Error, HeldFolder, ReadResult, S3Config,
+    Section,
 };
 pub use disk::{DiskBatch, DiskCache, StoredObject};
 pub use ownership::{ClusterStores, Recorded, StoredRevocations};

@@ -7,6 +7,7 @@
 //! - `seals` outdates each older copy of a store before that.
 //! - `mirror` and `scrub` keep two stores equal and undamaged.
 //! - `garbage` deletes the staged contents of closed weeks.
+//! - `volumes` completes a copy that is mounted over a folder store.
 //!
 //! [`StoreWitness`] keeps the log's position in the stores. This crate reaches its replica only through
 //! the trait [`Host`].
@@ -19,6 +20,7 @@ mod retention;
 mod retry;
 mod scrub;
 mod seals;
+mod volumes;
 mod witness;
 mod write_behind;
 
@@ -26,5 +28,6 @@ pub use garbage::keep_collecting;
 pub use host::{Condition, FailingPuts, Host, Limits, LiveTables, Work};
 pub use retention::{find_lost, will_be_stored};
 pub use retry::until_done;
+pub use volumes::keep_following_volumes;
 pub use witness::StoreWitness;
 pub use write_behind::{held_bytes_max, keep_storing};

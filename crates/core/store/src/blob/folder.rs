@@ -37,7 +37,7 @@ pub(super) const READ_THREADS: usize = 32;
 const NODE_READ_SILENCE_MAX: Duration = Duration::from_secs(3);
 
 /// The subfolder in which files are written before they get their names.
-const TEMPORARY: &str = "drafts";
+pub(super) const TEMPORARY: &str = "drafts";
 
 /// A key, and the bytes to store under it.
 type NewFile = (String, Bytes);
@@ -71,7 +71,7 @@ pub(super) struct Folder {
     /// Named values and listings must not queue behind a backlog of objects.
     named: Lane,
     /// A check must not queue behind other calls, or a busy folder would look silent.
-    checks: Lane,
+    pub(super) checks: Lane,
     /// Whether the last write has found every subfolder that it needed.
     has_subfolders: AtomicBool,
     /// The week whose staging folder was most recently made durable.
@@ -280,7 +280,7 @@ pub(super) fn if_present<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
 }
 
 /// The names in a folder. One that does not exist has none.
-fn names_in(visit: &Visit, folder: &Path) -> io::Result<Vec<String>> {
+pub(super) fn names_in(visit: &Visit, folder: &Path) -> io::Result<Vec<String>> {
     let entries = match fs::read_dir(folder) {
         Err(cause) if cause.kind() == io::ErrorKind::NotADirectory => None,
         entries => if_present(entries)?,
@@ -362,7 +362,7 @@ fn make_inside(path: &Path, subfolders: &Path) -> io::Result<()> {
     Ok(())
 }
 
-fn write_named(path: &Path, name: &Path, bytes: &[u8]) -> io::Result<()> {
+pub(super) fn write_named(path: &Path, name: &Path, bytes: &[u8]) -> io::Result<()> {
     let subfolders = name.parent().expect("a name is not empty");
     make_inside(path, subfolders)?;
     let temporary = temporary_folder(path, 0);

@@ -11,6 +11,7 @@
 mod checked_http;
 mod circuit_breaker;
 mod config;
+mod covered;
 mod endpoints;
 mod erase;
 mod failure;
@@ -39,6 +40,7 @@ use trunkline_model::{DamagedObject, Object};
 
 use config::Backend;
 pub use config::{Config, S3Config};
+pub use covered::HeldFolder;
 use folder::Folder;
 pub(crate) use guard::Guard;
 pub use listing::Section;

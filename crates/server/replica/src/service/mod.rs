@@ -204,6 +204,7 @@ impl Replica {
             tasks.spawn(threads.clone().keep_running(worker.run(state.clone(), peers)));
         }
         tasks.spawn(upkeep::keep_storing(replica.clone()));
+        tasks.spawn(trunkline_upkeep::keep_following_volumes(replica.store.clone()));
         tasks.spawn(trunkline_upkeep::keep_collecting(Arc::new(replica.clone())));
         tasks.spawn(whenever_leading(replica.clone(), trunkline_drafts::land_waiting_drafts));
         let trunk = replica.trunk_id();
