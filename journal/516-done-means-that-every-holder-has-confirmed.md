@@ -5,6 +5,7 @@
 `token revoke` and `token bind` exit with 0 only once every replica and regional cache has confirmed the revocation. After 65 s they name the others, and exit with 75. `--no-wait` asks for no confirmation.
 
 Each run of `backup` records its place in the log, with the purges that it has carried out. A purge is not done until every recorded place has confirmed it, or `purge forget-backup` has removed the place.
+A restore [records the place that it reads](546-a-restore-records-its-backup.md).
 
 ## The mistake
 
@@ -32,4 +33,4 @@ They were judged by reasoning, and only the chosen ones were built.
 
 A purge takes until the next run of each backup. A backup that was destroyed or moved must be forgotten by hand. A script repeats `token revoke` while a node is down.
 A caller who revokes their own token can ask no further, so the command exits with 75 unless every node confirms within its first answer.
-A place is unknown to a restored cluster, and to an upgraded one, until its first run there. A run that is killed while it races a purge can leave the bytes until the next run, behind a tombstone.
+Any other place is unknown to a restored cluster, and every place to an upgraded one, until its first run there. A run that is killed while it races a purge can leave the bytes until the next run, behind a tombstone.

@@ -20,6 +20,8 @@ pub struct Backup {
     pub(crate) keeps_purges_of: BTreeMap<TrunkId, bool>,
     /// Whether a restore fills the blob store of a cluster that may go on running.
     pub(crate) is_repair: bool,
+    /// Where the backup is, if a restored cluster is to wait for it.
+    pub(crate) location: Option<String>,
 }
 
 impl Backup {
@@ -29,8 +31,8 @@ impl Backup {
     pub const INDEX_FOLDER: &str = "index";
 
     fn new(store: BlobStore, index: Index, index_damage: Option<String>) -> Self {
-        let (keeps_purges_of, is_repair) = Default::default();
-        Backup { store, index, index_damage, keeps_purges_of, is_repair }
+        let (keeps_purges_of, is_repair, location) = Default::default();
+        Backup { store, index, index_damage, keeps_purges_of, is_repair, location }
     }
 
     /// Opens the backup in this store.

@@ -1,9 +1,11 @@
 //! Ties the place of a backup to one trunk, and names that place to the trunk's log.
 
-use trunkline_model::{TrunkId, codec};
+use trunkline_model::{Tombstones, TrunkId, codec};
 use trunkline_protocol::{BackupPlace, PlaceId};
+use trunkline_state::PlaceRecord;
 
 use crate::drafts::hash_of;
+use crate::tombstones::holds_any;
 use crate::{Backup, BackupError};
 
 impl Backup {
@@ -33,6 +35,25 @@ impl Backup {
             Some(other) if other != trunk => Err(BackupError::OtherTrunk(other)),
             _ => Ok(()),
         }
+    }
+
+    /// Makes the purges of a cluster that is restored from this backup wait for it, as after a run to this location.
+    pub fn found_at(self, location: String) -> Self {
+        Backup { location: Some(location), ..self }
+    }
+
+    /// What a restored cluster, which starts with these tombstones, knows about this place.
+    pub(crate) async fn first_record(
+        &self,
+        restored: &Tombstones,
+    ) -> Result<Option<PlaceRecord>, BackupError> {
+        let Some(location) = &self.location else { return Ok(None) };
+        let own = self.tombstones().await?;
+        let erased_count = match holds_any(&self.store, &own).await? {
+            true => 0,
+            false => restored.iter().take_while(|it| own.get(it.content).is_some()).count() as u64,
+        };
+        Ok(Some(PlaceRecord { place: self.place_at(location), erased_count }))
     }
 
     /// The id covers the location, so that a copy cannot confirm a purge for the original. It also covers

@@ -49,10 +49,11 @@ impl Backup {
         let (index, tip) = (&self.index, self.index.tip());
         let (last_event, week) = (index.drafts.last_event(), index.drafts.week);
         let drafts = (last_event > 0).then_some(DraftsEnd { last_event, week });
-        self.restore_tombstones(target, second_store, history).await?;
+        let purged = self.restore_tombstones(target, second_store, history).await?;
         let mut admin_records = index.admin.read(&self.store).await?;
         let has_audit_gap = !index.has_whole_audit_stream();
         admin_records.extend(has_audit_gap.then(audit_gap));
+        admin_records.extend(self.first_record(&purged).await?.map(AdminRecord::Place));
         announce_admin_records(history, admin_records.len())?;
         let mut history = HistoryWriter::begin(history, tip, index.release_event_count(), drafts)?;
         let progress = ProgressCounter::new(tip.seq.0, on_progress);

@@ -91,7 +91,7 @@ impl Backup {
         target: &BlobStore,
         second_store: Option<&BlobStore>,
         history: &mut impl Write,
-    ) -> Result<(), BackupError> {
+    ) -> Result<Tombstones, BackupError> {
         let (mut all, writers) = (self.tombstones().await?, self.writers().await?.into_iter());
         let kept = self.keeps_purges_of.iter().filter_map(|(trunk, keep)| keep.then_some(*trunk));
         let (heeded, mut undecided) = (Vec::from_iter(writers.chain(kept)), Vec::new());
@@ -125,13 +125,13 @@ impl Backup {
             }
         }
         if !all.is_empty() {
-            let all = self.waiving_landed_chunks(all.with_repetitions_recognised()).await?;
+            all = self.waiving_landed_chunks(all.with_repetitions_recognised()).await?;
             target.learn(&all);
             let encoded = codec::encode(&all);
             writeln!(history, "{LABEL} {} {}", encoded.len(), hash_of(&encoded))?;
             history.write_all(&encoded)?;
         }
-        Ok(())
+        Ok(all)
     }
 
     /// Adds a waiver for each purged chunk that a landed file of the backup has. A cluster without that
@@ -195,7 +195,7 @@ async fn unless_harmless(
     })
 }
 
-async fn holds_any(store: &BlobStore, purged: &Tombstones) -> Result<bool, BackupError> {
+pub(crate) async fn holds_any(store: &BlobStore, purged: &Tombstones) -> Result<bool, BackupError> {
     let (store, ids) = (store.reading_older_keys(), Vec::from_iter(purged.objects().clone()));
     for area in store.areas().await? {
         let mut answers = store.get_all_in(area, ids.clone()).flat_map(stream::iter);

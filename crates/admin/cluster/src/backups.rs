@@ -17,7 +17,7 @@ pub async fn open_backup(location: &Path) -> Result<Backup> {
     match locate(location)? {
         // Opening a store would create its folder.
         Config::Folder(folder) if !holds_backup(&folder) => Err(BackupError::NoBackup.into()),
-        config => Ok(Backup::open(connect(&config)?).await?),
+        config => Ok(Backup::open(connect(&config)?).await?.found_at(name_of(config)?)),
     }
 }
 
@@ -49,12 +49,15 @@ pub async fn open_or_create_backup(location: &Path) -> Result<(Backup, String)> 
         )));
     }
     let backup = Backup::open_or_create(store).await?;
-    let name = match config {
+    Ok((backup, name_of(config)?))
+}
+
+fn name_of(place: Config) -> Result<String> {
+    Ok(match place {
         Config::Folder(folder) => fs::canonicalize(folder)?.display().to_string(),
         // An endpoint's URL may hold a password, and one bucket may have several.
         Config::S3(config) => format!("s3://{}", config.bucket),
-    };
-    Ok((backup, name))
+    })
 }
 
 /// Either copy of the index may be lost. Other folders have a subfolder `index` too, but not the

@@ -114,6 +114,29 @@ fn a_purge_is_done_only_once_each_backup_has_run_and_then_no_restore_undoes_it()
 }
 
 #[test]
+fn a_restored_cluster_waits_for_the_backup_that_it_came_from() {
+    let cluster = cluster_with_a_leak();
+    cluster.land("Leak again", &[("other", "earlier secret")]);
+    cluster.land("Clean again", &[("other", "none")]);
+    cluster.purge("other", 3);
+    cluster.shell("trunkline backup safe; ln -s safe link").ok();
+    let cluster = destroy_and_restore(cluster, "link");
+    cluster.wait_until_erased();
+
+    cluster.purge("key", 1);
+    cluster.wait_until_servers_have_erased();
+    let status = cluster.run("purge status --json").json();
+    assert_eq!(
+        json!([status["purges"][0]["done"], status["purges"][1]["done"]]),
+        json!([true, false])
+    );
+    cluster.run("backup safe --take-over").ok();
+    cluster.wait_until_erased();
+    let cluster = destroy_and_restore(cluster, "safe");
+    assert_eq!(cluster.run("cat key --at 1 --json").error_json(1)["error"], "purged");
+}
+
+#[test]
 fn only_an_administrator_forgets_a_backup_and_its_next_run_records_it_again() {
     let cluster = cluster_with_a_leak();
     cluster.shell("trunkline backup safe; mv safe away; trunkline backup safe").ok();

@@ -49,6 +49,9 @@ pub enum AdminRecord {
     /// All hooks, with their secrets.
     #[n(1)]
     Hooks(#[n(0)] Vec<trunkline_protocol::Hook>),
+    /// The place from which the cluster is restored. Its purges must wait for that place from the start.
+    #[n(2)]
+    Place(#[n(0)] crate::PlaceRecord),
 }
 
 /// An event of a draft, with everything that is needed to repeat it.

@@ -122,6 +122,7 @@ fn a_cleaned_copy_lands_after_its_large_file_was_deleted_and_purged() {
         // A second purge takes the waived chunks again.
         cluster.land("Clean", &[("dump", "none")]);
         cluster.purge("dump", 3);
+        cluster.run("backup backup --take-over").ok();
         cluster.wait_until_erased();
         assert_eq!(cluster.shell("find cluster/blobs -type f -size +20k").ok(), "");
     }
@@ -231,6 +232,8 @@ fn a_blob_store_keeps_what_another_cluster_may_need() {
     assert!(second.run("purge status").ok().contains(&format!("forget-trunk {trunk}")));
     second.run(&format!("purge forget-trunk {trunk}")).ok();
     assert_eq!(second.audit_events("").pop().unwrap()["trunk"], trunk);
+    let backup = second.run("purge status --json").json()["backups"][0]["id"].take();
+    second.run(&format!("purge forget-backup {}", backup.as_str().unwrap())).ok();
     second.wait_until_erased();
     secrets[1].expect_gone(&first, "cluster/blobs");
 }

@@ -49,6 +49,9 @@ impl State {
                     AdminRecord::Hooks(hooks) => {
                         self.restore_admin_command(Command::RestoreHooks(hooks))?
                     }
+                    AdminRecord::Place(place) => {
+                        self.restore_admin_command(Command::RecordBackupPlace(place))?
+                    }
                 },
                 HistoryItem::Tombstone(tombstone) => {
                     self.restore_command(Command::RaiseFeatureLevel(PURGE_FEATURE_LEVEL))?;
