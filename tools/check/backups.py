@@ -28,7 +28,8 @@ class Archivist(Client):
         codes = {"codes": (0, 1)} if may_be_refused else {}
         event, got = self.cli("backup", self.rig.tmp / "backup", **options, **codes)
         if may_be_refused and event["code"] == 1:
-            self.compare("P51", "upgrade trunkline" in event["said"], True, f"whether a refusal says to upgrade: {event['said']}")
+            advice = "upgrade trunkline on the machine that runs `backup`"
+            self.compare("P51", advice in event["said"], True, f"whether a refusal says to upgrade: {event['said']}")
         if event["code"] == 0:
             self.note("backup", **event, saw=got["seq"])
             self.has_backup = True
