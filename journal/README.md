@@ -94,6 +94,7 @@ Each page gives the mistake, the attempts that failed, and the rule.
 - 376: [A version keeps the meaning with which it was saved](376-a-version-keeps-its-meaning.md)
 - 192: [The merge queue](192-the-merge-queue.md)
 - 193: [Driving a long queue](193-driving-a-long-queue.md)
+- 540: [A bare name hides its policy](540-a-bare-name-hides-its-policy.md)
 - 101: [Reviewing drafts in the web view](101-reviewing-in-the-web-view.md)
 
 ### Branches, tags and hooks
@@ -241,6 +242,7 @@ Each page gives the mistake, the attempts that failed, and the rule.
 - 480: [An older copy of the only bucket counts as a store that is down](480-an-older-bucket-counts-as-down.md)
 - 340: [Telling one failing key from an outage](340-one-failing-key.md)
 - 522: [A replica does not follow volumes, and a restore may still share a store](522-no-copying-between-volumes.md)
+- 547: [A covered folder completes its copy](547-a-covered-folder-completes-its-copy.md)
 
 ### Secrets
 
@@ -252,6 +254,8 @@ Each page gives the mistake, the attempts that failed, and the rule.
 - 342: [Taking a waiver back](342-taking-a-waiver-back.md)
 - 323: [The purges of a trunk that did not write the backup](323-purges-of-an-unknown-trunk.md)
 - 520: [A purge believes only a listing that it understands](520-hidden-copies-in-a-bucket.md)
+- 548: [An upload that cannot be listed holds a purge up](548-an-unlisted-upload-holds-a-purge-up.md)
+- 546: [A restore records the backup that it reads](546-a-restore-records-its-backup.md)
 
 ### Backups and administration
 
@@ -317,6 +321,7 @@ Each page gives the mistake, the attempts that failed, and the rule.
 
 ### Benchmarks, and what they showed at the time
 
+- 570: [Where the time of a burst goes](570-where-a-bursts-time-goes.md)
 - 15: [Checking every answer of a benchmark without slowing it](015-checking-a-benchmark-run.md)
 - 16: [Generating benchmark data that compresses like source code](016-generated-benchmark-data.md)
 - 132: [Generated files that resemble their neighbours](132-generated-source-code.md)
