@@ -26,6 +26,7 @@ The first rule only deletes code. The second is one check in the function throug
 - **`draft take` was three operations:** remove the old stack, move the base, add the new stack. The first needed the path of a file that neither version had, and a refusal in the third would have come too late.
   It is now one operation. `unshelve` likewise widens a checkout within its own operation.
 - **A command can take a file over without writing it.** If a commit deletes `.env` and the user keeps a secret there, `undo` and `drop` write nothing, but the secret becomes an edit of a tracked file. Both refuse, and `undo --to` moves the file aside.
+  The first form of that check asked whether an uncommitted edit deletes the path. Seed 850028 of the search for lost work showed that a new file which a conflicted pull has hidden looks the same, so the check asks the commits instead.
 - **`revert --all` can hide a new file itself,** by restoring a rule in its first operation. The rule as first written refused the `undo` of that command. The log shows exactly which files one part hid from the next, so `undo` takes those along.
 - **The search for vanished files had one exact job.** It followed a hidden new file that a pull moves to a `~local` name. The pull now notes that name itself.
 

@@ -245,11 +245,12 @@ class Session:
         expect(done.code in (0, 1, 2, CONFLICT, 4) and "internal" not in done.said, f"command breaks: {words} {done.said}")
         after = self.disk()
         self.note_operations(before, after)
-        self.in_the_way = re.findall(r"^- (.*)", done.said, re.MULTILINE) if IGNORED_IN_THE_WAY in done.said else []
-        if self.in_the_way:
+        self.in_the_way = re.findall(r" - (\S+)", done.said) if IGNORED_IN_THE_WAY in done.said else []
+        if IGNORED_IN_THE_WAY in done.said:
             counted = {change["path"] for change in self.status["changes"] if change["kind"] != "deleted"}
             wrong = [path for path in self.in_the_way if path not in before or path in counted or not self.has_rules]
-            expect(not wrong and (had_conflict or before == after), f"a refusal for ignored files is wrong: {words} {wrong}")
+            is_unchanged = had_conflict or before == after
+            expect(self.in_the_way and not wrong and is_unchanged, f"a refusal for ignored files is wrong: {words} {wrong}")
         if words[0] == "revert" and done.code == 0:
             reverted = "" if words[1] == "--all" else f"{words[1]}/"
             self.undecided = {path: lines for path, lines in self.undecided.items() if not f"{path}/".startswith(reverted)}

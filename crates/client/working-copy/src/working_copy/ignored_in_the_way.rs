@@ -10,17 +10,18 @@ use super::WorkingCopy;
 use super::transaction::Transaction;
 use crate::disk::DiskEntry;
 use crate::error::{Error, Result};
-use crate::files::FileEdit;
+use crate::files::{FileEdit, FileList};
 use crate::state::Command;
 use crate::work::Tree;
 
 impl WorkingCopy<'_> {
     /// Fails, or plans to move the files aside, if the transaction needs the paths of ignored files.
-    /// Its `steps` lead to the `wanted` tree.
+    /// Its `steps` lead to the `wanted` tree, which lies on `base`.
     pub(super) fn spare_ignored_files(
         &mut self,
         command: Command,
         transaction: &mut Transaction,
+        base: &FileList,
         steps: &[FileEdit],
         wanted: &Tree<'_>,
     ) -> Result<()> {
@@ -31,11 +32,12 @@ impl WorkingCopy<'_> {
         let ignored = Selection::from(transaction.ignored.clone());
         // A deletion that is not committed writes nothing, but any file at its path passes for an edit.
         let work = &transaction.after.work;
-        let unsettled = work.uncommitted().flatten().chain(work.conflicts());
-        let deleted = unsettled.filter(|(path, edit)| {
-            edit.old.is_some() && !edit.is_waiting && wanted.get(path).is_none()
-        });
-        let mut in_the_way = self.ignored_files_at(&ignored, deleted.map(|it| it.0.clone()))?;
+        let mut tip = Tree::of(base);
+        let committed = work.stack.iter().flat_map(|commit| commit.plain_edits());
+        committed.for_each(|edit| tip.set(edit.path, edit.new));
+        let is_deleted = |path: &RepoPath| tip.get(path).is_some() && wanted.get(path).is_none();
+        let deleted = work.paths().into_iter().filter(is_deleted);
+        let mut in_the_way = self.ignored_files_at(&ignored, deleted)?;
         if let Restore(_) = command {
             return in_the_way
                 .into_iter()

@@ -266,7 +266,7 @@ impl WorkingCopy<'_> {
             }
         }
         let steps = on_disk.edits_to(&wanted, &bases.edits);
-        self.spare_ignored_files(command, &mut transaction, &steps, &wanted)?;
+        self.spare_ignored_files(command, &mut transaction, &bases.new, &steps, &wanted)?;
         let notices = self.withdraw_what_leaves(command, &transaction)?;
         let mut planned = DiskMove { steps, ..transaction.disk_move.clone() };
         let (old, new) = (&transaction.before.origin, &transaction.after.origin);

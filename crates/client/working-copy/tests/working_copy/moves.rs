@@ -124,3 +124,20 @@ fn undo_brings_back_a_new_file_that_the_first_part_of_a_revert_has_hidden() {
     assert_eq!(sandbox.trunk.texts_at(Seq(2))["notes.log"], "later notes\n");
     assert_eq!(sandbox.trunk.texts_at(Seq(2)), sandbox.texts());
 }
+
+#[test]
+fn a_new_file_that_a_conflicted_pull_has_hidden_is_not_in_the_way_of_undo() {
+    let sandbox = with_ignored_files();
+    sandbox.write("src/only.c", "ours");
+    sandbox.write("src/new.out", "new");
+    sandbox.trunk.land_texts(&[
+        ("src/.gitignore", Some("*.out\n"), None),
+        ("src/only.c", Some("theirs"), None),
+    ]);
+    assert_eq!(sandbox.open().pull().unwrap().unresolved, select("src/only.c").paths());
+    sandbox.write("app/main.c", "edited");
+    let before = sandbox.texts();
+    sandbox.open().revert(&select("app")).unwrap();
+    sandbox.open().undo().unwrap();
+    assert_eq!(sandbox.texts(), before);
+}
