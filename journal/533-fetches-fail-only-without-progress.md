@@ -1,6 +1,7 @@
 # 533. A mount's fetch fails only without progress
 
 **What holds today.** `progress.rs` in the crate `mount` wraps each fetch of a content, a tree node or a view. It has no deadline. It ends a fetch once every node has been out of reach for 10 s and no data has arrived. If the client gives up while data is arriving, the fetch starts again.
+The client's own deadlines [count arriving bytes too](543-slow-or-dead-connections.md).
 
 ## The mistake
 

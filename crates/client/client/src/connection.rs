@@ -21,8 +21,9 @@ use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
-use tokio_util::io::InspectReader;
 use trunkline_protocol::{Error, Result, grow_receive_buffer};
+
+use crate::arrivals::{Arrivals, WatchedStream};
 
 const TCP_TIMEOUT: Duration = Duration::from_secs(5);
 /// Once the node's kernel has answered, the connection has a place in the node's queue. Dialling again
@@ -39,14 +40,8 @@ const FRAME_BYTES_MAX: u32 = 1 << 20;
 /// By itself, rustls makes a system call for every 4 KiB.
 const READ_BUFFER_BYTES: usize = 128 << 10;
 const PING_INTERVAL: Duration = Duration::from_secs(5);
-const PING_TIMEOUT: Duration = Duration::from_secs(20);
-/// A read of this size is taken for data, because answers to probes and pings are far smaller.
-const DATA_BYTES_MIN: usize = 1024;
-/// A congested link pauses for up to this long while it repeats a lost packet.
-const DATA_PAUSE_MAX: Duration = Duration::from_secs(3);
-
-/// When data last arrived on a connection.
-type LastData = Arc<Mutex<Option<Instant>>>;
+/// The answer waits behind all queued data, so [`WatchedStream`] is what finds a dead connection.
+const PING_TIMEOUT: Duration = Duration::from_secs(3600);
 
 /// A stream of bytes to and from a node, above any TLS.
 pub trait Transport: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
@@ -152,13 +147,13 @@ impl Endpoint {
         Error::unavailable(format!("cannot reach {}: {}", self.url, root.unwrap_or(cause)))
     }
 
-    async fn dial(&self, window_bytes: u32, last_data: LastData) -> Result<OpenConnection> {
+    async fn dial(
+        &self,
+        window_bytes: u32,
+        arrivals: Arc<Mutex<Arrivals>>,
+    ) -> Result<OpenConnection> {
         let (transport, round_trip) = self.connect().await?;
-        let transport = InspectReader::new(transport, move |bytes: &[u8]| {
-            if bytes.len() >= DATA_BYTES_MIN {
-                *last_data.lock() = Some(Instant::now());
-            }
-        });
+        let transport = WatchedStream::new(transport, arrivals);
         let sender = speak_http2(Box::new(transport), window_bytes).await;
         let sender = sender.map_err(|cause| self.unreachable(&cause))?;
         Ok(OpenConnection { sender, round_trip: Arc::new(Mutex::new(round_trip)) })
@@ -251,7 +246,7 @@ pub(crate) struct Connection {
     dial: Arc<Mutex<Option<Dial>>>,
     /// How much the node may send on all streams together, ahead of their readers.
     window_bytes: u32,
-    last_data: LastData,
+    arrivals: Arc<Mutex<Arrivals>>,
 }
 
 /// One attempt to connect. A call keeps its clone until it has an answer.
@@ -272,12 +267,11 @@ impl Dial {
 
 impl Connection {
     pub(crate) fn new(window_bytes: u32) -> Self {
-        Connection { dial: Arc::default(), window_bytes, last_data: Arc::default() }
+        Connection { dial: Arc::default(), window_bytes, arrivals: Arc::default() }
     }
 
-    /// Whether data keeps arriving. Readers see only whole frames, which take seconds on a slow link.
-    pub(crate) fn is_delivering(&self) -> bool {
-        self.last_data.lock().is_some_and(|time| time.elapsed() < DATA_PAUSE_MAX)
+    pub(crate) fn arrivals(&self) -> Arrivals {
+        *self.arrivals.lock()
     }
 
     pub(crate) fn get(&self, endpoint: &Arc<Endpoint>, purpose: Purpose) -> Dial {
@@ -293,9 +287,9 @@ impl Connection {
 
     fn start(&self, endpoint: Arc<Endpoint>) -> Dial {
         let (window_bytes, has_answered) = (self.window_bytes, Arc::default());
-        let last_data = self.last_data.clone();
+        let arrivals = self.arrivals.clone();
         let outcome = async move {
-            let outcome = timeout(DIAL_TIMEOUT, endpoint.dial(window_bytes, last_data)).await;
+            let outcome = timeout(DIAL_TIMEOUT, endpoint.dial(window_bytes, arrivals)).await;
             outcome.map_err(|cause| endpoint.unreachable(&cause))?
         };
         let outcome = outcome.boxed().shared();
@@ -341,6 +335,19 @@ mod tests {
     use tokio::net::TcpListener;
 
     use super::*;
+    use crate::arrivals::ANSWER_TIMEOUT;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silent_connection_fails_only_once_a_request_waits() {
+        let (near, _far) = tokio::io::duplex(1 << 16);
+        let near = Box::new(WatchedStream::new(near, Arc::default()));
+        let mut sender = speak_http2(near, CONNECTION_WINDOW_BYTES).await.unwrap();
+        sleep(3 * ANSWER_TIMEOUT).await;
+        assert!(!sender.is_closed());
+        let request = http::Request::get("http://node/").body(Full::default()).unwrap();
+        let answer = timeout(ANSWER_TIMEOUT + PING_INTERVAL, sender.send_request(request)).await;
+        assert!(answer.unwrap().is_err());
+    }
 
     #[tokio::test]
     async fn only_a_connection_that_a_call_has_used_or_waits_for_is_kept() {
@@ -357,7 +364,7 @@ mod tests {
         let (used, call, _socket) = open(Purpose::Call).await;
         let (probed, probe, mut socket) = open(Purpose::Probe).await;
         [call, probe].into_iter().for_each(|dial| dial.record_answer());
-        timeout(PING_TIMEOUT, socket.read_to_end(&mut Vec::new())).await.unwrap().unwrap();
+        timeout(ANSWER_TIMEOUT, socket.read_to_end(&mut Vec::new())).await.unwrap().unwrap();
         let is_open = [awaited, used, probed].map(|connection| connection.round_trip().is_some());
         assert_eq!(is_open, [true, true, false]);
     }

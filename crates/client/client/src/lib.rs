@@ -33,6 +33,7 @@
 //! # Ok(()) }
 //! ```
 
+mod arrivals;
 mod calls;
 mod client;
 mod connection;

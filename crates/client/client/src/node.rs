@@ -254,7 +254,12 @@ impl Node {
 
     /// Whether downloads keep arriving. Probes may then be late only because they queue behind them.
     pub(crate) fn is_delivering(&self) -> bool {
-        self.connections[ConnectionKind::Bulk as usize].is_delivering()
+        self.connections[ConnectionKind::Bulk as usize].arrivals().are_recent()
+    }
+
+    /// How much data all downloads have received.
+    pub(crate) fn delivered_bytes(&self) -> u64 {
+        self.connections[ConnectionKind::Bulk as usize].arrivals().bytes
     }
 
     async fn probe_bulk_connection(self: Arc<Self>) {

@@ -28,6 +28,8 @@ const OWNERS_LIFETIME: Duration = Duration::from_secs(10);
 /// short and grows.
 const STALL_TIMEOUTS: [Duration; 3] =
     [Duration::from_secs(3), Duration::from_secs(9), Duration::from_secs(30)];
+/// The most data that is taken to be queued ahead of an object, in the node's buffers and on the link.
+const QUEUED_BYTES_MAX: u64 = 64 << 20;
 
 /// The nodes to fetch from.
 struct ObjectOwners {
@@ -280,10 +282,14 @@ impl NodeFetch {
                 }
             };
             let until_stalled = async {
-                let began = Instant::now();
+                let (began, bytes_before) = (Instant::now(), node.delivered_bytes());
                 _ = timeout(stall_timeouts[0], node.watch_bulk_connection()).await;
                 // The data may be that of other fetches, so this wait has a limit too.
-                while is_worth_waiting() && began.elapsed() < ATTEMPT_TIMEOUT {
+                let may_be_queued = || {
+                    began.elapsed() < ATTEMPT_TIMEOUT
+                        || node.delivered_bytes() - bytes_before < QUEUED_BYTES_MAX
+                };
+                while is_worth_waiting() && may_be_queued() {
                     sleep(PROBE_AFTER).await;
                 }
             };

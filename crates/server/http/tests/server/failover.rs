@@ -377,3 +377,18 @@ async fn a_node_that_keeps_delivering_over_a_slow_link_is_neither_avoided_nor_gi
     }
     assert!(node.script.lock().asked_for.len() <= 2);
 }
+
+/// The object needs 40 s, which a ping has to wait too. Behind the remains of the first attempt, it also
+/// takes longer than any other request may.
+#[tokio::test]
+async fn the_largest_object_arrives_over_a_slow_link_without_further_attempts() {
+    let [node] = start().await;
+    let object = PackedObject { id: ObjectId([1; 32]), packed: vec![0; 1 << 20].into() };
+    node.script.lock().objects.insert(object.id, object.clone());
+    let url = poor_link(&node, usize::MAX, Duration::from_millis(58)).await;
+    let config = trunkline_client::Config::new(&url, &token("ada"));
+    let client = trunkline_client::Client::new(config).unwrap();
+    let batch = client.objects(vec![object.id], ObjectRequester::Peer).next().await;
+    assert_eq!(batch.unwrap().unwrap().len(), 1);
+    assert!(node.script.lock().asked_for.len() <= 2);
+}
