@@ -75,6 +75,21 @@ fn a_shell_in_an_old_mounts_folder_cannot_write_to_the_migrated_work() {
 }
 
 #[test]
+fn a_running_mount_of_the_oldest_supported_release_is_shared_in_both_directions() {
+    let Some(old) = needs::fuse().then(Version::oldest).flatten() else { return };
+    let cluster = Cluster::small();
+    cluster.land("Start", &["a", "b", "c", "d/file", "e"].map(|path| (path, "old\n")));
+    let shown = old.shell(&cluster, &format!("{{ {WORK}; }} >&2; {SHOW}"));
+    let (new, show) = (Version::newest(), format!("cd work; {SHOW}"));
+    assert_eq!(new.shell(&cluster, &show), shown, "new commands work with the old node cache");
+    for (node_cache, command) in [(&new, &old), (&old, &new)] {
+        node_cache.shell(&cluster, "trunkline daemon stop; trunkline mount other");
+        command.shell(&cluster, "trunkline mount work");
+        assert_eq!(command.shell(&cluster, &show), shown);
+    }
+}
+
+#[test]
 fn a_mount_of_the_oldest_supported_release_opens_whole() {
     let Some(old) = needs::fuse().then(Version::oldest).flatten() else { return };
     let cluster = Cluster::small();

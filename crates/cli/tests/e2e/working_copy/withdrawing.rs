@@ -320,7 +320,9 @@ fn assert_is_refused(cluster: &Cluster, mut link: TcpStream, request: &[u8]) {
     let before = verdicts();
     link.write_all(request).unwrap();
     wait_until("the land is judged", || verdicts() != before);
-    assert_eq!(cluster.run("ls").ok(), "a\nb\n");
+    // A regional cache might not show a land yet.
+    let replica = cluster.node("replica-1").url;
+    assert_eq!(cluster.run(&format!("ls --url {replica}")).ok(), "a\nb\n");
 }
 
 #[test]
