@@ -10,7 +10,7 @@ A download that has nowhere better to go waits for as long as data arrives, unti
 - **HTTP/2's keep-alive.** It sends a ping after 5 s without a whole frame, and closes the connection 20 s later. A frame has up to 1 MiB, and the ping's answer waits behind all data that the node has queued.
 - **75 s for an object.** An attempt that is given up leaves its data in the node's socket and on the link. The next attempt waits behind that, and is given up too.
 
-At 240 kbit/s, a read of 3 MB in a mount had carried 9.9 MB after 297 s, and had not ended. At 1 Mbit/s, a read of 5 MB carried 8.0 MB. Checkouts and pulls use the same code.
+At 240 kbit/s, a read of 3 MB in a mount had carried 9.9 MB after 297 s, and had not ended. It now takes 202 s. A read of 250 KB at 32 kbit/s failed, and now takes 132 s. Checkouts and pulls use the same code.
 
 ## Options
 
@@ -24,4 +24,4 @@ Only the chosen options were built.
 ## Cost
 
 A connection whose last write was the cancellation of a request is closed 20 s later, and opened again when it is needed.
-A pause of over 3 s still counts as a stall, and the first attempt at an object is still given up after 3 s.
+A pause of over 3 s still counts as a stall, and the first attempt at an object is still given up after 3 s. Those reads therefore carry each byte twice.

@@ -38,10 +38,12 @@ pub fn run(context: &Context, args: Args) -> Result {
     let named = NamedRevision::new(revision, working_copy.origin().branch.as_ref());
     let draft = |commit: &NewChangeset| working_copy.draft_status(commit);
     let displaced = working_copy.displaced();
-    for folder in working_copy.sole_copies()? {
-        current.note_displaced((folder.parent() != displaced.as_deref()).then_some(folder));
+    let sole_copies = working_copy.sole_copies()?;
+    for folder in sole_copies.iter().filter(|folder| folder.parent() != displaced.as_deref()) {
+        current.note_displaced(Some(folder.clone()));
     }
     current.note_displaced(displaced);
+    current.note_overwritten(sole_copies);
     current.note_hidden_files(&working_copy)?;
     if lacks_rules {
         ui.note("warning: a `.gitignore` cannot be fetched, so ignored files may show as added");

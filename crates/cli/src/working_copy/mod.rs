@@ -16,7 +16,8 @@ use trunkline_daemon::Failure;
 use trunkline_model::{RepoPath, Selection, TrunkId};
 use trunkline_mount::CoveredFolder;
 use trunkline_working_copy::{
-    Error as WorkingCopyError, LandStatus, Layout, Notice, Origin, PowerCutRecovery, WorkingCopy,
+    Error as WorkingCopyError, LandStatus, Layout, Notice, OVERWRITTEN, Origin, PowerCutRecovery,
+    WorkingCopy,
 };
 
 use self::current_folder::{check_not_covered, current_folder};
@@ -278,6 +279,27 @@ impl<'a> CurrentWorkingCopy<'a> {
             self.context
                 .ui
                 .note(format_args!("Versions that have left your commits are kept in {folder}."));
+        }
+    }
+
+    /// Names the first files that programs have written too late, in these folders of displaced files.
+    pub fn note_overwritten(&self, mut paths: Vec<PathBuf>) {
+        paths.retain(|it| {
+            it.file_name().is_some_and(|it| it.to_string_lossy().contains(OVERWRITTEN))
+        });
+        let (ui, mut count) = (&self.context.ui, 0);
+        while let Some(path) = paths.pop() {
+            if path.symlink_metadata().is_ok_and(|found| found.is_dir()) {
+                paths.extend(path.read_dir().into_iter().flatten().flatten().map(|it| it.path()));
+                continue;
+            }
+            match count {
+                0 => ui.note("A program wrote to these files after a command had replaced them:"),
+                NOTED_PATHS_MAX => return ui.note("  and more"),
+                _ => {}
+            }
+            ui.note(format_args!("  {}", harmless(&folder_text(&path))));
+            count += 1;
         }
     }
 

@@ -34,6 +34,12 @@ pub enum Error {
     /// The upper layer cannot take the pages that a program has changed in this file.
     #[error("a change through a memory map is kept, but cannot be saved to {} yet: {}", .0.display(), .1)]
     UnsavedPages(PathBuf, Box<Error>),
+    /// The cluster has refused the token with which the mount fetches.
+    #[error("the mount's token has been revoked or has expired")]
+    TokenRefused,
+    /// The mount shows a draft's version that the cluster no longer keeps.
+    #[error("the draft's version that the mount shows has expired")]
+    VersionExpired,
     /// The folder beneath the mount could not be read or written.
     #[error("cannot use the mount's folder: {0}")]
     Io(#[from] io::Error),
@@ -50,6 +56,8 @@ impl Error {
     pub(crate) fn duplicate(&self) -> Error {
         match self {
             Error::Trunk(cause) => cause.clone().into(),
+            Error::TokenRefused => Error::TokenRefused,
+            Error::VersionExpired => Error::VersionExpired,
             Error::Io(cause) if let Some(code) = cause.raw_os_error() => {
                 io::Error::from_raw_os_error(code).into()
             }
@@ -61,6 +69,8 @@ impl Error {
     pub(crate) fn errno(self) -> Errno {
         match self {
             Error::Io(cause) => cause.into(),
+            Error::TokenRefused => Errno::EACCES,
+            Error::VersionExpired => Errno::ESTALE,
             other => {
                 tracing::warn!(cause = %other, "a mount could not fetch what a program asked for");
                 Errno::EIO

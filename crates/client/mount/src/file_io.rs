@@ -52,7 +52,7 @@ impl MountServer {
             }
             ReadSource::BaseFile { file, is_read_ahead_due } => {
                 if let Err(refused) = self.check_access() {
-                    return read.reply.error(io::Error::from(refused).into());
+                    return read.reply.error(refused.errno());
                 }
                 let source = self.source();
                 if let Some(bytes) = source.read_cached(&file, offset, length) {

@@ -222,7 +222,7 @@ impl MountServer {
     /// Fetches a file into a temporary copy, and syncs it. Otherwise a power cut could leave an empty
     /// copy that covers the base's file.
     async fn copy(&self, source: &TrunkSource, file: &FileEntry) -> Result<TemporaryFile> {
-        self.check_access().map_err(io::Error::from)?;
+        self.check_access()?;
         let copy = self.upper.temporary();
         if file.mode == Mode::Symlink {
             let target = source.read(file, 0, COPY_BUFFER_BYTES).await?;
@@ -268,14 +268,18 @@ impl MountServer {
 /// cached files stay readable.
 impl MountServer {
     /// Fails if the cluster would no longer give out the base's files.
-    pub fn check_access(&self) -> Result<(), Errno> {
+    pub fn check_access(&self) -> Result<()> {
         self.check_token()?;
-        if self.has_expired.load(Ordering::Relaxed) { Err(Errno::STALE) } else { Ok(()) }
+        if self.has_expired.load(Ordering::Relaxed) { Err(Error::VersionExpired) } else { Ok(()) }
     }
 
     /// Fails while the token is known to be revoked or expired.
-    fn check_token(&self) -> Result<(), Errno> {
-        if self.is_token_refused.load(Ordering::Relaxed) { Err(Errno::ACCESS) } else { Ok(()) }
+    fn check_token(&self) -> Result<()> {
+        if self.is_token_refused.load(Ordering::Relaxed) {
+            Err(Error::TokenRefused)
+        } else {
+            Ok(())
+        }
     }
 
     /// Makes the cheapest request that needs a valid token.

@@ -338,7 +338,7 @@ pub(crate) fn displaced_folder(disk: &Disk, base: Seq) -> PathBuf {
 }
 
 /// The name of a folder of displaced files that a program wrote to just as they were replaced.
-pub(crate) const OVERWRITTEN: &str = "overwritten";
+pub const OVERWRITTEN: &str = "overwritten";
 
 /// The name of a folder of displaced files that hold what lost lands wrote.
 pub(crate) const LOST_BASE: &str = "lost-base";

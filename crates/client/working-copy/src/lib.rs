@@ -73,7 +73,7 @@ mod working_copy;
 
 pub use attributes::unobeyed_attributes;
 pub use checked_files::CheckedFiles;
-pub use contents::ContentStore;
+pub use contents::{ContentStore, OVERWRITTEN};
 pub use disk::{STATE_FOLDER, SYNC_ATTRIBUTE};
 pub use error::{Error, LaterChange, Result, UnfinishedPull, unless_purged};
 pub use files::{FileEdit, Rename};

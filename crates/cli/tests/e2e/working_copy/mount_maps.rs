@@ -100,10 +100,30 @@ fn a_mapped_write_to_a_file_that_a_pull_has_replaced_is_kept_as_in_a_checkout() 
         cluster.run_in("work", "pull").ok();
         assert!(mapper.run("m[0]; m[:3] = b'new'; m.close()"));
         let status = cluster.run_in("work", "status");
-        assert!(status.to_string().contains(".trunkline/displaced/2"), "{theirs}: {status}");
-        assert_eq!(first_line(&cluster, "work/.trunkline/displaced/2/overwritten/d/data"), "new\n");
+        let kept = ".trunkline/displaced/2/overwritten/d/data";
+        assert!(status.to_string().contains(kept), "{theirs}: {status}");
+        assert_eq!(first_line(&cluster, &format!("work/{kept}")), "new\n");
         assert_eq!(cluster.run("release work").code(), 1);
     }
+}
+
+#[test]
+fn a_mapped_write_under_a_revoked_token_is_saved_with_the_next_token() {
+    let Some(cluster) = cold_mount() else { return };
+    let token = cluster.run("token create --name ada --role land --json").json()["token"].take();
+    let as_ada = |script: &str| cluster.shell(&format!("export TRUNKLINE_TOKEN={token}; {script}"));
+    as_ada("trunkline daemon stop; trunkline mount work").ok();
+    let mut mapper = Mapper::of(&cluster, "work/d/data");
+    cluster.run("token revoke ada").ok();
+    wait_until("the mount refuses reads", || {
+        cluster.shell("cat work/kept").to_string().contains("Permission denied")
+    });
+    assert!(mapper.run("m[:3] = b'new'; m.close()"));
+    let status = as_ada("cd work; trunkline status");
+    let cause = "saved to d/data yet: the mount's token has been revoked";
+    assert!(status.code() == 1 && status.to_string().contains(cause), "{status}");
+    assert_eq!(cluster.run_in("work", "diff --name-only").ok(), "d/data\n");
+    assert_eq!(first_line(&cluster, "work/d/data"), "new\n");
 }
 
 #[test]

@@ -337,7 +337,7 @@ impl From<Error> for Failure {
                 "your files are intact: copy your edits to a new working copy, or run `trunkline daemon stop` before you copy a mount"
             }
             Error::CannotMove(..) => "nothing is lost; put that right, and run the command again",
-            Error::Io(_) | Error::State(_) => "",
+            Error::Io(_) | Error::State(_) | Error::TokenRefused | Error::VersionExpired => "",
         };
         Failure::local(error, hint)
     }
