@@ -203,6 +203,8 @@ Each page gives the mistake, the attempts that failed, and the rule.
 - 532: [A mount records each inode number that it shows](532-inode-numbers-in-a-mount.md)
 - 533: [A mount's fetch fails only without progress](533-fetches-fail-only-without-progress.md)
 - 534: [Watchers hear of the files in a folder that a pull deletes](534-events-in-a-deleted-folder.md)
+- 544: [Mapped pages that only the kernel has](544-mapped-pages-that-only-the-kernel-has.md)
+- 543: [Bytes tell a slow connection from a dead one](543-slow-or-dead-connections.md)
 
 ### Git
 
