@@ -297,7 +297,7 @@ fn invalid_symlinks_and_git_files_are_skipped_for_as_long_as_they_are_invalid() 
     assert_eq!(report["left_out"]["files"], json!(skipped));
     cluster.run("import git source").ok();
     let files =
-        cluster.shell("trunkline checkout all >&2; ls -A all | grep -v trunkline; cat all/long");
+        cluster.shell("trunkline checkout all >&2; ls -A all -I .trunkline -I .git; cat all/long");
     assert_eq!(files.ok(), "long\nrepaired");
 }
 

@@ -147,7 +147,7 @@ fn a_recursive_listing_has_every_file_once() {
 fn git_refuses_a_patch_that_lacks_the_lines_of_a_large_or_binary_file() {
     let (cluster, large) = (Cluster::small(), "a line\n".repeat(400_000));
     cluster.land("Start", &[("large", &large), ("binary", "\0one")]);
-    cluster.shell("trunkline checkout copy --at 1; git -C copy init -q").ok();
+    cluster.shell("trunkline checkout copy --at 1; rm copy/.git; git -C copy init -q").ok();
     let longer = format!("{large}more\n");
     for (path, text) in [("new", &*large), ("large", &longer), ("binary", "\0two")] {
         let seq = cluster.land("Change", &[(path, text)]);
