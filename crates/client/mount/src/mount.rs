@@ -241,7 +241,10 @@ impl Mount {
             self.invalidate(&moved, |it| it.deleted_folder().is_some());
             moved.stale_folders.iter().for_each(|folder| self.server.invalidate(*folder));
         });
-        self.server.tree.lock().finish_move(&moved);
+        block_in_place(|| {
+            let changed = self.server.tree.lock().finish_move(&moved);
+            changed.into_iter().for_each(|number| self.server.invalidate(number));
+        });
         // The mount has moved, so this is no failure of the command.
         if let Err(cause) = block_in_place(|| self.save_base()) {
             tracing::warn!(%cause, "cannot save a mount's base; its next start needs the cluster");

@@ -11,7 +11,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
 use super::random::{SeedReminder, random};
-use super::{ELSEWHERE, Kind, kill_daemon};
+use super::{ELSEWHERE, Kind, elsewhere, kill_daemon};
 use crate::harness::{Cluster, needs, wait_until};
 
 const FILES: &str = "mkdir -p {a,b}/{a,b,c} c; n=10
@@ -211,4 +211,29 @@ fn times_and_inode_numbers_in_a_mount_change_when_they_do_in_a_plain_checkout() 
         }
         before = after;
     }
+}
+
+/// The kernel serves the old files from its cache until the mount has told it of each one.
+#[test]
+fn a_pulled_file_is_newer_than_the_last_read_of_its_old_text() {
+    if !needs::fuse() {
+        return;
+    }
+    let write = |text: &str| format!("for n in $(seq 1000); do echo {text} > source$n; done");
+    let cluster = Kind::Mount.in_new_cluster(&write("old"));
+    cluster.shell("cat work/source*").ok();
+    elsewhere(&cluster, &write("new"));
+    let source = cluster.path("work/source1");
+    let mut last_old_read = SystemTime::now();
+    std::thread::scope(|scope| {
+        let pull = scope.spawn(|| cluster.run_in("work", "pull").ok());
+        while !pull.is_finished() {
+            let began = SystemTime::now();
+            if fs::read(&source).unwrap() == b"old\n" {
+                last_old_read = began;
+            }
+        }
+    });
+    assert_eq!(cluster.read("work/source1"), "new\n");
+    assert!(source.metadata().unwrap().modified().unwrap() > last_old_read);
 }

@@ -17,6 +17,7 @@ use trunkline_model::{
 
 use super::attributes::{permissions, system_time};
 use super::inodes::Backing;
+use super::restamp::Restamped;
 use super::times::BaseTimes;
 use super::{Fetched, MergedTree, backing_of, disk_path, repo_path};
 use crate::error::Attempt;
@@ -31,6 +32,7 @@ pub(crate) struct BaseMove {
     pub stale_folders: HashSet<INodeNo>,
     /// Upper files that equalled the new base, and are now read from the base.
     pub dropped_copies: Vec<FileEntry>,
+    restamped: Restamped,
 }
 
 impl BaseMove {
@@ -141,7 +143,8 @@ impl MergedTree {
         revealed
             .extend(redundant.iter().filter_map(|it| self.whiteouts.covering(&it.path)).cloned());
         // The times come first, because they depend on what the whiteouts have hidden so far.
-        moved.stale_folders.extend(self.restamp(fetched, [&old, new], differing));
+        moved.restamped = self.restamp(fetched, [&old, new], differing);
+        moved.stale_folders.extend(&moved.restamped.folders);
         self.whiteouts.reveal(&self.upper, &revealed)?;
         self.base = new.clone();
         // No other inode may get one of these numbers before the kernel has been told of it.
@@ -164,8 +167,11 @@ impl MergedTree {
         Ok(moved)
     }
 
-    pub fn finish_move(&mut self, moved: &BaseMove) {
+    /// Gives the inodes whose times the kernel must forget once more.
+    pub fn finish_move(&mut self, moved: &BaseMove) -> Vec<INodeNo> {
+        let changed = self.restamp_again(&moved.restamped);
         moved.inodes().for_each(|number| self.forget(number, 1));
+        changed
     }
 
     /// Follows each changed path down through the folders that the kernel knows.

@@ -31,6 +31,14 @@ enum Cover {
     Hidden,
 }
 
+/// What [`MergedTree::restamp`] has given a new mtime.
+#[derive(Default)]
+pub(crate) struct Restamped {
+    pub files: Vec<RepoPath>,
+    /// Only those that the kernel knows.
+    pub folders: Vec<INodeNo>,
+}
+
 /// The folders above a path, from the top.
 fn folders_above(path: &RepoPath) -> impl Iterator<Item = RepoPath> {
     path.folders_above().map(|it| RepoPath::new(it).expect("it is the start of a valid path"))
@@ -83,14 +91,14 @@ impl MergedTree {
         }
     }
 
-    /// Sets the times for a move between two bases. Gives the changed folders that the kernel knows.
+    /// Sets the times for a move between two bases.
     pub fn restamp<'a>(
         &mut self,
         fetched: &Fetched,
         [old, new]: [&View; 2],
         changes: impl IntoIterator<Item = &'a FileChange>,
-    ) -> Vec<INodeNo> {
-        let now = SystemTime::now();
+    ) -> Restamped {
+        let (now, mut restamped) = (SystemTime::now(), Restamped::default());
         let (mut covers, mut changed_folders) = (HashMap::new(), HashMap::new());
         for FileChange { path, file } in changes {
             let mut above = Cover::UpperFolder;
@@ -114,23 +122,52 @@ impl MergedTree {
             let has_same_data = before.is_some() && before == file.map(data);
             let mtime = if has_same_data { self.times.of(disk_path(path)).mtime } else { now };
             self.times.set(disk_path(path), Times { mtime, ctime: now });
-        }
-        let mut known = Vec::new();
-        for (folder, cover) in changed_folders {
-            if cover == Cover::Base {
-                self.times.set(&folder, Times::both(now));
-            } else if let Err(cause) = self.touch_folder(&folder) {
-                tracing::warn!(%cause, "cannot set the time of a folder that a pull has changed");
+            if !has_same_data && file.is_some() {
+                restamped.files.push(path.clone());
             }
-            if let Some(number) = self.inodes.at(&folder)
+        }
+        for (folder, cover) in changed_folders {
+            restamped.folders.extend(self.restamp_folder(&folder, cover != Cover::Base, now));
+        }
+        restamped
+    }
+
+    /// The kernel serves old files and listings until it has been told of a move, so a build may have read
+    /// them after [`Self::restamp`]. This makes them newer than that. Gives the inodes whose times changed.
+    pub(super) fn restamp_again(&mut self, restamped: &Restamped) -> Vec<INodeNo> {
+        let (now, mut changed) = (SystemTime::now(), Vec::new());
+        for path in restamped.files.iter().map(disk_path) {
+            self.times.set(path, Times::both(now));
+            if let Some(number) = self.inodes.at(path)
                 && let Ok(inode) = self.inodes.get_mut(number)
-                && matches!(inode.backing, Backing::BaseFolder | Backing::Upper(_))
+                && matches!((inode.backing, inode.has_stub), (Backing::BaseFile(_), false))
             {
                 inode.times = Times::both(now);
-                known.push(number);
+                changed.push(number);
             }
         }
-        known
+        for &number in &restamped.folders {
+            if let (Ok(path), Ok(inode)) = (self.inodes.path(number), self.inodes.get(number)) {
+                let is_upper = inode.backing != Backing::BaseFolder;
+                changed.extend(self.restamp_folder(&path, is_upper, now));
+            }
+        }
+        changed
+    }
+
+    /// Gives the folder's inode, if the kernel knows it.
+    fn restamp_folder(&mut self, path: &Path, is_upper: bool, now: SystemTime) -> Option<INodeNo> {
+        if !is_upper {
+            self.times.set(path, Times::both(now));
+        } else if let Err(cause) = self.touch_folder(path) {
+            tracing::warn!(%cause, "cannot set the time of a folder that a pull has changed");
+        }
+        let number = self.inodes.at(path)?;
+        let inode = self.inodes.get_mut(number).ok()?;
+        matches!(inode.backing, Backing::BaseFolder | Backing::Upper(_)).then(|| {
+            inode.times = Times::both(now);
+            number
+        })
     }
 
     /// Gives every upper folder a new time, after a move in which anything may have changed.
