@@ -7,7 +7,8 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
-PROMISES = re.findall(r"(?m)^\| (P\d+) ", (ROOT / "reports/promises.md").read_text())
+LIST = (ROOT / "reports/promises.md").read_text().partition("\n## Promises that a rule has changed")[0]
+PROMISES = re.findall(r"(?m)^\| (P\d+) ", LIST)
 ROWS = re.findall(r"(?m)^(P\d+)([^|\n]*)(?:\| (.*))?", (HERE / "judges.txt").read_text())
 TESTS = {promise: tests.split() for promise, tests, _ in ROWS}
 GAPS = {promise: gap for promise, _, gap in ROWS if gap}

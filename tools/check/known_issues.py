@@ -11,6 +11,7 @@ SIGNS = {
     "log-restart-without-the-blob-store-stops-lands": ("P40 P236", "restarted without the blob store"),
     "log-rename-waits-for-the-blob-store": ("P40", "submits of a rename succeeded without the blob store"),
     "read-cache-cannot-start-without-a-replica": ("P33 P236", "a cache that restarted without the replicas"),
+    "ops-bucket-that-forgets-its-label-needs-an-operator": ("P133", "after the bucket forgot its label"),
     "runs-overload-keeps-under-80-percent": ("P39", "kept 80% of its best rate"),
     "draft-refused-submit-leaves-bytes-for-good": ("P78", "refused large submits"),
 }

@@ -9,6 +9,7 @@ import tomllib
 from pathlib import Path
 
 from harness import Cluster, need
+from scenarios.actor import Actor
 
 
 def delegate(it):
@@ -60,6 +61,25 @@ def delegate(it):
         "whether `token list` has an expired token",
         brief in [token["name"] for token in it.do("token", "list")["tokens"]],
         False,
+    )
+
+
+def revoke_beside_a_dead_node(actor: Actor) -> None:
+    rig, thief = actor.rig, actor.person("thief", role="read")
+    path = f"/v1/file/{actor.put({'secret': 'text'})}/{actor.folder}/secret"
+    nodes = rig.replicas + rig.caches
+    for node in nodes:
+        actor.must(path, node=node, who=thief)
+    with rig.killed(dead := actor.rng.choice(nodes)):
+        actor.revoke_beside(thief, dead)
+    code = actor.attempt("token", "revoke", thief)[0]
+    servers = [node["name"] for node in nodes if actor.ask(path, node=node, who=thief)[0]["answer"] == "ok"]
+    actor.observe(
+        "P160 P429",
+        "the exit code of `token revoke` once a dead node is back, and the nodes that then serve the token",
+        [code, servers],
+        [0, []],
+        dead["name"],
     )
 
 
@@ -264,6 +284,7 @@ def use_up_the_upload_quota(it):
 
 UNDER_FAULTS = [delegate]
 ALONE = [
+    revoke_beside_a_dead_node,
     revoke_beside_a_cut_off_cache,
     use_tls,
     refuse_plain_http_beyond_loopback,

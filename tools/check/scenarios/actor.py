@@ -59,7 +59,9 @@ class Actor(Operator):
         event, got = self.cli("token", "revoke", name, *flags)
         named = [it.partition(":")[2] for it in got.get("unconfirmed", [])]
         ending = [event["code"], absent_node["name"] in named]
-        self.observe("P160", "the exit code of an unconfirmed `token revoke`, and whether it named the node", ending, [75, True])
+        self.observe(
+            "P160 P429", "the exit code of an unconfirmed `token revoke`, and whether it named the node", ending, [75, True]
+        )
 
     def start(self, *args, cwd=None):
         return subprocess.Popen(
@@ -165,8 +167,8 @@ class Actor(Operator):
 class Copy:
     """A working copy of the scenario's folder, which is removed at the end of a `with` block."""
 
-    def __init__(self, actor, method):
-        self.actor, self.method, self.root = actor, method, actor.rig.tmp / actor.mark()
+    def __init__(self, actor, method, parent=None):
+        self.actor, self.method, self.root = actor, method, (parent or actor.rig.tmp) / actor.mark()
         self.top = self.root / actor.folder
         actor.do(*["mount", self.root] if method == "mount" else ["checkout", self.root, actor.folder, "--method", method])
 

@@ -1,14 +1,16 @@
-"""Scenarios of mounts: writes from beneath, two servers for one folder, killed pulls, and inode numbers."""
+"""Scenarios of mounts: writes from beneath, two servers for one folder, killed pulls, inode numbers, and memory maps."""
 
 import contextlib
 import mmap
 import os
 import subprocess
+import sys
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 from harness import need, run, until
-from scenarios.actor import Actor, numbered
+from scenarios.actor import Actor, Copy, numbered
 
 
 def write_from_beneath(actor: Actor) -> None:
@@ -114,5 +116,62 @@ def kernel_forgets_a_mounts_names(actor: Actor) -> None:
         )
 
 
-UNDER_FAULTS = [pull_without_work_is_killed]
-ALONE = [write_from_beneath, two_containers_share_a_folder, kernel_forgets_a_mounts_names]
+# A page fault stops every thread of a Python process, and a failed one kills it. So the map is another process's.
+MAPPER = """
+import mmap, sys
+with open(sys.argv[1], "r+b") as file, mmap.mmap(file.fileno(), 0) as pages:
+    pages[:4] = b"mine"
+    print("written", flush=True)
+    sys.stdin.read()
+"""
+
+
+@contextlib.contextmanager
+def unsynced_mapped_write(work: Copy) -> Iterator[bool]:
+    """Yields whether the write was made, which needs the file's first page. The map ends with the block."""
+    command = [sys.executable, "-c", MAPPER, str(work.top / "large")]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as mapper:
+        assert mapper.stdout
+        yield bool(mapper.stdout.readline())
+
+
+def land_the_mapped_write(actor: Actor, work: Copy, original: bytes, when: str) -> None:
+    code = work.attempt("land", "-m", actor.mark())[0]
+    landed = actor.must(f"/v1/file/{actor.newest()}/{actor.folder}/large")
+    found = [code, landed == b"mine" + original[4:]]
+    actor.observe("P92 P427", "the exit code of `land`, and whether a mapped write landed exactly", found, [0, True], when)
+
+
+def mapped_write_lands(actor: Actor) -> None:
+    actor.put({"large": (original := actor.rng.randbytes(3_000_000))})
+    with actor.copy("mount") as work:
+        with unsynced_mapped_write(work) as is_written:
+            time.sleep(actor.rng.uniform(0, 3))
+        if is_written:
+            land_the_mapped_write(actor, work, original, "under random faults")
+
+
+def mapped_write_meets_an_outage_and_a_stop(actor: Actor) -> None:
+    """A mount has fetched only the start of the file when the kernel hands it the changed page."""
+    for when in "in an outage", "over `daemon stop`":
+        actor.put({"large": (original := actor.rng.randbytes(8_000_000))})
+        with actor.copy("mount") as work:
+            with contextlib.ExitStack() as outage, unsynced_mapped_write(work) as is_written:
+                need(is_written, "a mapped write failed on a healthy cluster")
+                if when == "in an outage":
+                    outage.enter_context(actor.rig.killed(*actor.rig.replicas, *actor.rig.caches))
+                else:
+                    actor.do("daemon", "stop")
+            need(actor.rig.settle(), "the nodes did not return")
+            if when != "in an outage":
+                actor.do("mount", work.root)
+            land_the_mapped_write(actor, work, original, when)
+
+
+UNDER_FAULTS = [pull_without_work_is_killed, mapped_write_lands]
+ALONE = [
+    write_from_beneath,
+    two_containers_share_a_folder,
+    kernel_forgets_a_mounts_names,
+    mapped_write_meets_an_outage_and_a_stop,
+]

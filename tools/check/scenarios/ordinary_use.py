@@ -2,9 +2,10 @@
 
 import os
 import time
+from pathlib import Path
 
 from harness import files_in, need, run
-from scenarios.actor import METHODS, Actor, numbered
+from scenarios.actor import METHODS, Actor, Copy, numbered
 
 CLOCK_TICK_NS = 20_000_000  # The kernel stamps files by a coarse clock.
 
@@ -172,7 +173,33 @@ def list_paths_as_people_save_them(actor: Actor) -> None:
         actor.attempt("release", "--force", root)
 
 
+GIT_COMMANDS = ("status", "rev-parse HEAD", "log", "add -A", "commit -m Git", "stash --all", "reset --hard", "clean -fdx", "init")
+
+
+def git_runs_in_a_working_copy(actor: Actor) -> None:
+    """The working copy lies in a Git repository, and has a commit, an edit and a new file."""
+    actor.put({"committed": "old\n", "edited": "old\n"})
+
+    def succeeds(folder: Path, words: str) -> bool:
+        command = ["git", "-c", "user.name=Ada", "-c", "user.email=ada@example.com", *words.split()]
+        return run(*command, cwd=folder, env=actor.env, code=None)[0] == 0
+
+    (outer := actor.rig.tmp / actor.mark()).mkdir()
+    need(succeeds(outer, "init") and succeeds(outer, "commit --allow-empty -m Outer"), "Git made no repository")
+    with Copy(actor, actor.rng.choice(METHODS), outer) as work:
+        work.commit({"committed": "mine\n"})
+        work.write({"edited": "mine\n", "added": "mine\n"})
+        accepted = [words for words in GIT_COMMANDS if succeeds(work.root, words)]
+        actor.observe("P426", "the Git commands that succeeded in a working copy", accepted, [], work.method)
+        actor.observe("P426", "whether `git ls-remote` works in a working copy", succeeds(work.root, f"ls-remote {outer}"))
+        need(succeeds(outer, "clean -fdx"), "`git clean` failed around a working copy")
+        ending = [work.attempt("land", "-m", actor.mark())[0], actor.trunk()]
+        wanted = [0, dict.fromkeys(["added", "committed", "edited"], "mine\n")]
+        actor.observe("P426", "the exit code of `land` and the trunk after Git's commands", ending, wanted, work.method)
+
+
 UNDER_FAULTS = [
+    git_runs_in_a_working_copy,
     move_a_folder_with_ignored_files,
     attributes_forbid_a_merge,
     revert_keeps_new_files,

@@ -152,7 +152,7 @@ class PurgeLoad(Workload):
 
     def read_by_checkout(self, file: tuple[str, str, bytes]) -> None:
         (revision, path, data), root, t0 = file, self.rig.tmp / self.mark(), now()
-        method = self.rng.choice(["plain", "overlay", "memory"])
+        method = self.rng.choice(["plain", "overlay", "volatile"])
         event, got = self.cli("checkout", root, os.path.dirname(path), "--at", revision, "--method", method)
         if event["code"] == 0:
             found = files_in(root).get(path)

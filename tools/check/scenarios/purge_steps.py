@@ -63,6 +63,28 @@ def purges_wait_for_absent_nodes(actor: Actor) -> None:
         actor.observe("P282", "the files that hold a purged content after the nodes returned", leak.holders(), [], how)
 
 
+def purges_wait_for_each_backup(actor: Actor) -> None:
+    rig, leak = actor.rig, Leak(actor)
+    places = [rig.tmp / name for name in ("first-backup", "second-backup")]
+    for place in places:
+        actor.do("backup", place)
+        need(holders(place, [leak.sample]), "the search cannot see a content in a backup")
+    leak.purge()
+    until(lambda: not leak.holders(), "the servers to erase the content", 120)
+    for place in places:
+        with rig.killed(rig.ranked()[0]):
+            note_fault(actor, "purge_beside_a_backup")
+        need(rig.settle(), "the leader did not return")
+        is_early = await_done(actor, leak.path, 10)
+        actor.observe("P430", "whether a purge was done before each backup had run", is_early, False, place.name)
+        actor.do("backup", place)
+    ending = [await_done(actor, leak.path, 120), [name for place in places for name in holders(place, [leak.sample])]]
+    actor.observe("P368 P430", "whether a purge was done after each backup had run, and their files left", ending, [True, []])
+    with actor.restored(places[0]) as restored:
+        answer = restored.call(f"/v1/file/{leak.seq}/{leak.path}")[0]
+    actor.observe("P281 P430", "the answer of a restored cluster for a content whose purge was done", answer, "purged")
+
+
 def purges_reach_both_stores(actor: Actor) -> None:
     stores = [actor.rig.cluster.dir / name for name in ("blobs", "second-blobs")]
     (stores[1] / "founders").mkdir(parents=True)
@@ -146,7 +168,7 @@ def no_reader_shows_a_purged_text(actor: Actor) -> None:
     def readers() -> list[str]:
         answers = {f"{node['name']} {route}": whole_answer(route, node) for node in rig.nodes for route in routes}
         answers |= {str(words): actor.command(rig.program, *map(str, words)) for words in commands}
-        for method in "plain", "overlay", "memory", "mount":
+        for method in "plain", "overlay", "volatile", "mount":
             flags = ["mount"] if method == "mount" else ["checkout", "--paths-from", listing, "--method", method]
             actor.do(*flags, root := rig.tmp / actor.mark(), "--at", seq)
             answers[method] = actor.command("cat", root / path)
@@ -196,6 +218,7 @@ ALONE = [
     purges_reach_both_stores,
     no_reader_shows_a_purged_text,
     purges_wait_for_absent_nodes,
+    purges_wait_for_each_backup,
     old_disks_return_after_a_purge,
     only_lost_replicas_held_a_purge,
     refused_contents_stay_out,

@@ -19,6 +19,24 @@ def satisfy(it, id, version, olga, ci):
     need(it.post(id, "check", ci, name=f"{it.folder}:test", at=version, passed=True) == "ok", "a check's result was refused")
 
 
+def two_projects_name_a_check_alike(actor: Actor) -> None:
+    ada, olga, ci = map(actor.person, ("ada", "olga", "ci"))
+    projects = actor.rng.sample(["app", "lib"], 2)
+    actor.put({f"{project}/POLICY": f'owners = ["{olga}"]\n[check.test]\nby = "{ci}"\n' for project in projects})
+    id, version = actor.propose({f"{project}/file": "new\n" for project in projects}, ada)
+    actor.approve(id, version, olga)
+    answers = [
+        [actor.post(id, "check", ci, name=name, at=version, passed=True), actor.post(id, "submit", ada)]
+        for name in ["test", *(f"{actor.folder}/{project}:test" for project in projects)]
+    ]
+    actor.observe(
+        "P68 P435",
+        "the answers to a result and a submit, for a shared bare name and then each full name",
+        answers,
+        [["invalid", "policy"], ["ok", "policy"], ["ok", "ok"]],
+    )
+
+
 def rebase_again_and_again(it):
     ada, olga, ci = govern(it, {"file": numbered(), "other": "old\n"}, has_check=True)
     id, version = it.propose({"file": numbered(l15="mine"), "other": "mine\n"}, ada)
@@ -281,6 +299,7 @@ def patterns_have_their_own_owners(actor):
 
 
 UNDER_FAULTS = [
+    two_projects_name_a_check_alike,
     patterns_have_their_own_owners,
     rebase_again_and_again,
     rebase_like_git,

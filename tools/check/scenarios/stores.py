@@ -1,5 +1,6 @@
 """Scenarios of the blob store: a bucket that forgets or refuses, and folders that only look like the right one."""
 
+import math
 import shutil
 import signal
 import time
@@ -12,7 +13,7 @@ from scenarios.servers import empty_the_caches, metric, note_fault
 KEEP_SECONDS = 12  # How long the replicas keep a content after its put. The bucket forgets only newer puts.
 
 
-def unreadable(actor: Actor, files: dict[str, bytes]) -> list[str]:
+def unreadable(actor: Actor, files: dict[str, bytes], when: str = "") -> list[str]:
     """The first few files that are wrong or cannot be read at the head within 30 s, through empty caches."""
     need(actor.rig.settle(), "the cluster did not settle")
     actor.put({f"{actor.mark()}/f": "" for _ in range(1100)})
@@ -20,7 +21,7 @@ def unreadable(actor: Actor, files: dict[str, bytes]) -> list[str]:
         "P133",
         lambda: sum(metric(actor, node, "trunkline_retained_bytes") for node in actor.rig.replicas),
         0,
-        "the bytes that the replicas still retain",
+        f"the bytes that the replicas still retain{when}",
     )
     empty_the_caches(actor)
     deadline, left = time.monotonic() + 30, sorted(files)
@@ -75,15 +76,22 @@ def bucket_forgets_its_newest_puts(actor: Actor) -> None:
         )
 
 
-def submit_a_draft_that_the_bucket_forgot(actor: Actor) -> None:
+def submit_a_draft_that_the_bucket_forgot(actor: Actor, is_label_lost: bool = False) -> None:
+    if not is_label_lost:
+        actor.rig.bucket.forget(0)  # The puts of the cluster's first start count as synced.
     files = {f"f{n}": actor.rng.randbytes(2000) for n in range(20)}
     draft = actor.propose(files)[0]
-    need(actor.rig.bucket.forget(KEEP_SECONDS), "the bucket had no put to forget")
+    need(actor.rig.bucket.forget(math.inf if is_label_lost else KEEP_SECONDS), "the bucket had no put to forget")
     note_fault(actor, "forget_newest_puts")
     answer = actor.post(draft, "submit")
-    gone = unreadable(actor, files) if answer == "ok" else []
+    gone = unreadable(actor, files, " after the bucket forgot its label" * is_label_lost) if answer == "ok" else []
     actor.observe("P62 P133", "the answer to the submit of a draft that the bucket forgot", answer, "ok")
     actor.observe("P5 P133", "the files that landed from a forgotten draft and cannot be read", gone, [], answer)
+
+
+def bucket_forgets_its_label(actor: Actor) -> None:
+    """The power cut comes so soon after `init` that the bucket loses every put."""
+    submit_a_draft_that_the_bucket_forgot(actor, is_label_lost=True)
 
 
 def save_drafts_without_the_bucket(actor: Actor) -> None:
@@ -195,6 +203,7 @@ def restore_beside_other_files(actor: Actor) -> None:
 ON_A_BUCKET = [
     bucket_forgets_its_newest_puts,
     submit_a_draft_that_the_bucket_forgot,
+    bucket_forgets_its_label,
     save_drafts_without_the_bucket,
     bucket_refuses_for_a_while,
 ]
