@@ -352,8 +352,8 @@ mod tests {
             save_changing_base(&mut state, &folder, changes);
             let base = state.head.base.load(&folder).unwrap();
             assert_eq!(base.under(&RepoPath::root()), Vec::from_iter(model.clone()));
-            // The other entries are the state, its `.gitignore` and the operations.
-            assert_eq!(fs::read_dir(&folder).unwrap().count(), 3 + state.head.base.lists.len());
+            // The other entries are the state, its `.gitignore`, the guard against Git and the operations.
+            assert_eq!(fs::read_dir(&folder).unwrap().count(), 4 + state.head.base.lists.len());
             list_counts.push(state.head.base.lists.len());
         }
         assert!(list_counts.windows(2).any(|it| it == [2, 1]), "{list_counts:?}");

@@ -304,7 +304,7 @@ async fn an_admin_token_with_paths_cannot_land_unnoticed_under_another_name() {
     assert_eq!(verdict(&namesake, request("1", 0, &[("src/a", "")])).await, Ok(1));
     let newest = LogRequest { from: Seq(1), path: RepoPath::root(), limit: 1 };
     let header = cluster.client.log(newest).await.unwrap().remove(0).header;
-    assert_eq!((header.author.as_str(), header.landed_by.as_str()), ("ada", "team"));
+    assert_eq!((header.author.as_str(), header.landed_by.as_str()), ("team/ada", "team"));
 }
 
 #[tokio::test]
