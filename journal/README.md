@@ -200,6 +200,7 @@ Each page gives the mistake, the attempts that failed, and the rule.
 - 114: [A large commit in a mount syncs once](114-large-commits-in-a-mount.md)
 - 530: [A mount holds the mapped pages that it cannot save](530-held-pages-in-a-mount.md)
 - 531: [A mount's times change when a plain checkout's do](531-times-in-a-mount.md)
+- 549: [A pull stamps its files twice](549-a-pull-stamps-its-files-twice.md)
 - 532: [A mount records each inode number that it shows](532-inode-numbers-in-a-mount.md)
 - 533: [A mount's fetch fails only without progress](533-fetches-fail-only-without-progress.md)
 - 534: [Watchers hear of the files in a folder that a pull deletes](534-events-in-a-deleted-folder.md)
@@ -319,6 +320,7 @@ Each page gives the mistake, the attempts that failed, and the rule.
 - 360: [A judge for each promise](360-a-judge-for-each-promise.md)
 - 331: [The excuses of the search for lost work](331-the-excuses-of-the-search-for-lost-work.md)
 - 502: [A planted violation must change the record](502-a-plant-must-change-the-record.md)
+- 550: [Rules mark promises](550-rules-mark-promises.md)
 - 109: [The search for the conflicts after a killed pull in a mount](109-conflicts-after-a-killed-pull.md)
 
 ### Benchmarks, and what they showed at the time

@@ -43,7 +43,7 @@ pub use layout::is_dormant;
 pub use method::Method;
 pub use overlay::LowerLayers;
 pub use plain::{PINNED_BYTES_MAX, send_contents};
-pub use release::{EmptiedRoot, release, remove_state_only, renew_empty_folder};
+pub use release::{EmptiedRoot, can_renew_folder, release, remove_state_only, renew_empty_folder};
 pub use rights::has_special_rights;
 pub use supplier::Supplier;
 pub use target::{Target, check_no_mounts_within, is_covered, is_vacant};

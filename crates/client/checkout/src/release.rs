@@ -5,11 +5,12 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
+use tempfile::TempDir;
 use trunkline_working_copy::{
     MOUNT_UPPER, OpenFolder, STATE_FOLDER, WorkingCopyLock, is_released, mounts_within,
 };
 
-use crate::attach::is_in_memory;
+use crate::attach::{is_in_memory, is_mount_root};
 use crate::error::At;
 use crate::layout::{self, is_dormant};
 use crate::remove::{self, has_begun, holds_no_files};
@@ -107,19 +108,29 @@ fn empty(path: &Path, force: bool, mut detach: impl FnMut(BorrowedFd) -> Result<
 ///
 /// A folder that is not empty stays. So does one that this user cannot replace, such as a volume.
 pub fn renew_empty_folder(root: &Path) {
-    let renew = || {
-        let (old, parent) = (root.symlink_metadata().ok()?, root.parent()?);
-        let new = tempfile::Builder::new().prefix(STATE_FOLDER).tempdir_in(parent).ok()?;
-        // Another user may own the parent, and could put a symlink in the new folder's place.
-        let open = OpenFolder::open(new.path()).ok()?;
-        rights::copy(root, &open).ok()?;
-        let owners = |folder: fs::Metadata| (folder.uid(), folder.gid());
-        (owners(open.metadata().ok()?) == owners(old)).then_some(())?;
-        fs::rename(new.path(), root).ok().map(|()| new.keep())
-    };
-    if crate::is_vacant(root) {
-        renew();
+    if crate::is_vacant(root)
+        && let Some(mut new) = successor_of(root)
+    {
+        let is_renamed = fs::rename(new.path(), root).is_ok();
+        new.disable_cleanup(is_renamed);
     }
+}
+
+/// Whether [`renew_empty_folder`] can replace the folder at the real path `root` once it is empty.
+pub fn can_renew_folder(root: &Path) -> bool {
+    fs::File::open(root).is_ok_and(|open| !is_mount_root(open.as_fd()))
+        && successor_of(root).is_some()
+}
+
+/// A new folder beside `root` with the same owner, mode and access control lists.
+fn successor_of(root: &Path) -> Option<TempDir> {
+    let (old, parent) = (root.symlink_metadata().ok()?, root.parent()?);
+    let new = tempfile::Builder::new().prefix(STATE_FOLDER).tempdir_in(parent).ok()?;
+    // Another user may own the parent, and could put a symlink in the new folder's place.
+    let open = OpenFolder::open(new.path()).ok()?;
+    rights::copy(root, &open).ok()?;
+    let owners = |folder: fs::Metadata| (folder.uid(), folder.gid());
+    (owners(open.metadata().ok()?) == owners(old)).then_some(new)
 }
 
 /// Undoes [`Target::fill_with_state_only`](crate::Target::fill_with_state_only). The root stays.

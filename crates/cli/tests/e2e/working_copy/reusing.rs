@@ -89,6 +89,32 @@ fn a_process_that_has_the_last_checkout_open_cannot_write_into_the_next() {
 }
 
 #[test]
+fn a_folder_that_cannot_be_replaced_is_refused_while_a_process_of_the_last_job_is_in_it() {
+    if !needs::root() {
+        return;
+    }
+    hide_mounts_from_other_tests();
+    for (setup, reuse) in [
+        ("true", "cd work; trunkline checkout . --reuse"),
+        ("mount --bind work work", "trunkline checkout work --reuse"),
+    ] {
+        let cluster = Kind::Plain.in_new_cluster(FILES);
+        cluster.shell(&format!("{setup}; echo kept > work/edit")).ok();
+        let mut cat = Command::new("cat");
+        let mut leftover =
+            cat.current_dir(cluster.path("work")).stdin(Stdio::piped()).spawn().unwrap();
+        let run = cluster.shell(reuse);
+        leftover.wait().unwrap();
+        assert!(run.to_string().contains(&format!("{} (cat)", leftover.id())), "{run}");
+        assert_eq!(cluster.read("work/edit"), "kept\n");
+        // The next job's own processes do not count.
+        let said = cluster.shell(&format!("{reuse} 2>&1 | cat | cat")).ok();
+        assert!(said.starts_with("Checked out"), "{said}");
+        cluster.shell("! mountpoint -q work || umount work").ok();
+    }
+}
+
+#[test]
 fn a_shell_that_reuses_its_current_folder_sees_the_new_files() {
     let cluster = Kind::Plain.in_new_cluster(FILES);
     assert_eq!(cluster.shell("cd work; trunkline checkout . new --reuse >&2; ls").ok(), "new\n");

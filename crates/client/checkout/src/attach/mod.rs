@@ -36,7 +36,7 @@ use trunkline_node_cache::{FileTree, PinnedFiles, TreeReturn};
 
 pub use self::budget::LookupBudget;
 use self::idmap::IdMaps;
-pub(crate) use self::mount::{has_readable_marks, is_in_memory, is_overlay};
+pub(crate) use self::mount::{has_readable_marks, is_in_memory, is_mount_root, is_overlay};
 use self::old_kernel::{LayerNamespace, is_old_kernel};
 use crate::overlay::{Lease, path_of};
 use crate::{Error, LowerLayers, Result, background};

@@ -236,7 +236,7 @@ pub(crate) fn is_in_memory(folder: BorrowedFd) -> bool {
         && has_readable_marks(&path_of(&folder))
 }
 
-fn is_mount_root(folder: BorrowedFd) -> bool {
+pub(crate) fn is_mount_root(folder: BorrowedFd) -> bool {
     let status = fuse::cached_status(folder, StatxFlags::empty());
     status.is_ok_and(|status| status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
 }

@@ -11,13 +11,13 @@ use nix::sys::signalfd::{SfdFlags, SignalFd};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use trunkline_checkout::{
     DormantCheckout, Durability, EmptiedRoot, Error, Ids, Listing, Method, Supplier, Target,
-    absent_paths, has_special_rights, is_covered, is_vacant, renew_empty_folder,
+    absent_paths, can_renew_folder, has_special_rights, is_covered, is_vacant, renew_empty_folder,
 };
 use trunkline_model::{FileChange, Layer, RepoPath, Revision, RevisionName, Selection, Seq};
 use trunkline_protocol::ErrorCode;
 use trunkline_working_copy::{Layout, Origin, STATE_FOLDER, mark_left_out};
 
-use super::{Connection, DaemonClient, offer_resources_once, real_path};
+use super::{Connection, DaemonClient, leftovers, offer_resources_once, real_path};
 use crate::calls::{
     AttachOverlay, BeginCheckout, Call, CheckoutListing, ContentsPiece, DetachOverlay, FetchLayers,
     GetCluster, GetDraftBase, ProbeOverlay, SendContents, StopMount,
@@ -140,7 +140,8 @@ impl DaemonClient {
     ) -> Result<()> {
         let is_mount = is_covered(root) || trunkline_mount::is_mounted(root).unwrap_or(false);
         let current = std::env::current_dir().ok();
-        if is_vacant(root) && (!is_mount || current.as_deref() == Some(root)) {
+        let is_current = current.as_deref() == Some(root);
+        if is_vacant(root) && (!is_mount || is_current) {
             return Ok(());
         }
         // A process keeps the mount or folder that it is in, so the next job would not see its files.
@@ -154,6 +155,10 @@ impl DaemonClient {
                 ),
                 "run the command from outside that folder, and enter the folder afterwards",
             ));
+        }
+        // A process in a mount stays behind with that mount.
+        if !is_mount && (is_current || !can_renew_folder(root)) {
+            leftovers::refuse_if_any(root)?;
         }
         // A listing of nothing shows whether the cluster serves this token and this revision. The
         // real one must follow the release, so that a new overlay inherits the old one's files.

@@ -2,6 +2,7 @@
 
 mod checkout;
 mod connection;
+mod leftovers;
 mod proxy;
 
 use std::io;
