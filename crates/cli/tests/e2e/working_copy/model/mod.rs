@@ -602,6 +602,10 @@ impl Day {
         // The trunk's version may have followed a local rename. `diff` shows it beneath the user's.
         let beneath = signed(asked_about.iter().filter_map(|it| seen.uncommitted.get(*it)), '-');
         self.discarded.extend(&beneath & &self.landed);
+        // It shows no words beneath a binary file, but the commits that brought them there do.
+        for path in &asked_about {
+            self.discarded.extend(&seen.committed_beneath_binary_file(path) & &self.landed);
+        }
         // If a commit had renamed the file too, `diff` shows that version as a deleted file.
         if asked_about.iter().any(|path| seen.is_new(path)) {
             self.discarded.extend(&seen.in_deleted_files_of_commits() & &self.landed);
@@ -654,6 +658,10 @@ impl Day {
 }
 
 fn work_for_a_day(kind: Kind) {
+    work_for_a_day_with(kind, random);
+}
+
+fn work_for_a_day_with(kind: Kind, random: fn() -> StdRng) {
     if !kind.is_possible() {
         return;
     }
@@ -723,4 +731,11 @@ fn a_day_in_an_overlay() {
 #[test]
 fn a_day_in_a_mount() {
     work_for_a_day(Kind::Mount);
+}
+
+/// The trunk's words follow a commit's rename, and a new file takes the old name. The next commit
+/// has made the renamed file binary, and the user keeps that version when the pull asks.
+#[test]
+fn a_day_on_which_a_binary_file_is_chosen_over_words_that_followed_a_rename() {
+    work_for_a_day_with(Kind::Mount, || StdRng::seed_from_u64(910157));
 }

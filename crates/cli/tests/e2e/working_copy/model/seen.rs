@@ -174,6 +174,19 @@ impl Seen {
         words
     }
 
+    /// The words that the commits have put at `path` and left there, if `diff` hides them because
+    /// the working file is binary.
+    pub fn committed_beneath_binary_file(&self, path: &str) -> Words {
+        if !self.uncommitted.get(path).is_some_and(|patch| is_binary(patch)) {
+            return Words::new();
+        }
+        let newest_first = self.commits.iter().rev().filter_map(|(_, patches)| patches.get(path));
+        let shown = Vec::from_iter(newest_first.take_while(|patch| !is_binary(patch)));
+        shown.into_iter().rfold(Words::new(), |words, patch| {
+            &(&words - &signed([patch], '-')) | &signed([patch], '+')
+        })
+    }
+
     /// For each word that the commits add, the id of the first commit that adds it.
     pub fn authors(&self) -> BTreeMap<String, &String> {
         let newest_first = self.commits.iter().rev();
