@@ -326,6 +326,7 @@ Each page gives the mistake, the attempts that failed, and the rule.
 ### Benchmarks, and what they showed at the time
 
 - 570: [Where the time of a burst goes](570-where-a-bursts-time-goes.md)
+- 558: [What the rules of 0.4.0 cost, and what fresh seeds found](558-what-the-rules-cost.md)
 - 15: [Checking every answer of a benchmark without slowing it](015-checking-a-benchmark-run.md)
 - 16: [Generating benchmark data that compresses like source code](016-generated-benchmark-data.md)
 - 132: [Generated files that resemble their neighbours](132-generated-source-code.md)
