@@ -18,7 +18,7 @@ fn contents_that_are_lost_damaged_or_unreadable_keep_no_later_land_out_of_a_back
     let cluster = Cluster::with("--replicas 1 --caches 0 --git-gateways 0");
     let names = ["damaged", "lost", "unreadable"];
     cluster.wait_until_only_stored(cluster.land("Old", &names.map(|name| (name, name))));
-    cluster.shell("cp -a cluster/blobs intact").ok();
+    cluster.copy_blob_store("intact");
     let [damaged, lost, unreadable] =
         names.map(|text| object_file(&cluster, "cluster/blobs", first_object(text)));
     fs::write(damaged, "rot").unwrap();

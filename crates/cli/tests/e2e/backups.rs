@@ -546,7 +546,7 @@ fn a_restored_cluster_does_not_start_on_a_store_that_lacks_its_contents() {
     let cluster = Cluster::small();
     cluster.land("Old", &[("a", "old")]);
     cluster.wait_until_stored(1);
-    cluster.shell("cp -a cluster/blobs older-copy").ok();
+    cluster.copy_blob_store("older-copy");
     cluster.land("New", &[("a", "old"), ("b", "new")]);
     cluster.run("backup safe").ok();
     cluster.run("down --dir cluster").ok();
@@ -567,7 +567,7 @@ fn a_restore_that_only_lists_old_contents_still_fills_an_older_copy_of_the_store
     let cluster = Cluster::small();
     land_variety(&cluster);
     cluster.wait_until_stored(5);
-    cluster.shell("cp -a cluster/blobs older-copy").ok();
+    cluster.copy_blob_store("older-copy");
     fs::remove_file(object_file(&cluster, "older-copy", first_object(&large_text()))).unwrap();
     cluster.land("After the copy", &[("b", "later")]);
     cluster.run("backup safe").ok();

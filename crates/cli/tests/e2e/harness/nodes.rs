@@ -69,6 +69,13 @@ impl Cluster {
         kill_process(Pid::from_raw(self.node(name).pid.unwrap()).unwrap(), signal).unwrap();
     }
 
+    /// Copies the blob store of the running cluster to a new folder. The replicas delete their old
+    /// records as they go on, and a copy that loses such a race is made again.
+    pub fn copy_blob_store(&self, copy: &str) {
+        let script = format!("rm -rf {copy}; cp -a cluster/blobs {copy}");
+        wait_until("the blob store is copied", || self.shell(&script).code() == 0);
+    }
+
     /// Kills a node and deletes its data.
     pub fn wipe(&self, name: &str) {
         self.stop(name, Signal::KILL);

@@ -117,7 +117,8 @@ fn no_old_disk_late_put_loss_of_data_or_older_backup_undoes_a_purge() {
     cluster.run("backup backup").ok();
     cluster.wait_until_stored(1);
     cluster.stop("replica-2", Signal::TERM);
-    cluster.shell("cp -a cluster/replica-2/data old-disk; cp -a cluster/blobs old-blobs").ok();
+    cluster.shell("cp -a cluster/replica-2/data old-disk").ok();
+    cluster.copy_blob_store("old-blobs");
     cluster.restart();
     cluster.land("Clean", &[("key", "none")]);
     cluster.purge("key", 1);

@@ -175,7 +175,7 @@ fn a_purge_is_never_done_while_a_store_that_has_gone_back_holds_the_secret() {
     let (cluster, secret) = (Cluster::small(), Secret::within(1, 1000));
     cluster.land("Leak", &[("key", &secret.text)]);
     cluster.wait_until_stored(cluster.land("Clean", &[("key", "none")]));
-    cluster.shell("cp -a cluster/blobs snapshot").ok();
+    cluster.copy_blob_store("snapshot");
     cluster.purge("key", 1);
     for _ in 0..3 {
         cluster.wait_until_erased();
@@ -193,7 +193,7 @@ fn a_purge_is_not_done_because_an_older_store_has_got_its_tombstones_back() {
     let (cluster, secret) = (Cluster::small(), Secret::within(1, 1000));
     cluster.land("Leak", &[("key", &secret.text)]);
     cluster.wait_until_stored(cluster.land("Clean", &[("key", "none")]));
-    cluster.shell("cp -a cluster/blobs snapshot").ok();
+    cluster.copy_blob_store("snapshot");
     cluster.purge("key", 1);
     cluster.wait_until_erased();
     // With damaged claims, an erasure fails after it has stored the tombstones.
